@@ -40,4 +40,4 @@ without keeping it. They now store it.
 ## Still open
 
 A `totals.state` that version 0.1.0 wrote cannot be computed again byte for byte, so a lost one is rebuilt in memory for each
-correction. For the other files of that age, see `bug-version-1-files-not-recomputed.md`.
+correction. For the other files of that age, see `bugs/version-1-files-not-recomputed.md`.

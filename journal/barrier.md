@@ -134,4 +134,4 @@ setpoint with 4 entries and 7 instants was stopped at 179 million states and 14 
   instruction waited 1 ms for them, and 10 ms for the busiest gateway to *read* the update.
   [setpoint-pacing.md](setpoint-pacing.md) continues from there.
 - P2 was expected to be the hard part. It held in every seed from the first run; the accounting of
-  delivered setpoints had three bugs ([bugs-delivery.md](bugs-delivery.md)).
+  delivered setpoints had three bugs ([bugs/collected-delivery.md](bugs/collected-delivery.md)).

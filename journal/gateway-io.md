@@ -124,7 +124,7 @@ workload also spreads each hub over all 40 regions, so a write carries only 28 s
 The sections above describe the gateway up to `2ce7194`. Commit `be0af20` changed four things.
 
 - `StreamPoller` keeps the batteries' sockets in their own epoll set and reads at most 48 in a turn. That
-  fixes a receive livelock ([bugs-gateway.md](bugs-gateway.md)), and node links no longer queue behind
+  fixes a receive livelock ([bugs/collected-gateway.md](bugs/collected-gateway.md)), and node links no longer queue behind
   batteries. Above 4,000 events a second it is polled by a timer, which replaces `CoalescingIoHandler`
   and its sleep on every event loop.
 - `TlsSession` calls `SSL_read` and `SSL_write` directly. It reads one private field of Netty's engine.

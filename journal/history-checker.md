@@ -62,4 +62,4 @@ All used TLS and field links, except that the acceptances ran in plaintext.
 | `profiles` behind hubs; overlapping kills; all nodes paused, killed and cut off | 3,600 | 9 | 3,000 | 172,739 | 2,750,374 | 0 |
 | Four hours of real acceptances in 60 s | 2,750 | 0 | 372 | 20,002 | 188,784 | 0 |
 
-[bugs-history-checks.md](bugs-history-checks.md) has the runs that failed, and one open finding.
+[bugs/collected-history-checks.md](bugs/collected-history-checks.md) has the runs that failed, and one open finding.

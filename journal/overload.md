@@ -4,7 +4,7 @@
 
 After the work on acknowledgement time, connected batteries waited 7 to 9 s for a setpoint on 8 cores with node restarts,
 against 1.3 s at `8a7525d`. On a host that withheld much of its CPU time they waited 8 to 27 s. Three rounds of
-[ablation](bugs-history-checks.md) had found no single cause.
+[ablation](bugs/collected-history-checks.md) had found no single cause.
 
 ## Method
 
@@ -57,7 +57,7 @@ and half of 100 to 200, with a wiped leader, a killed api node and a killed foll
 The longest wait covers links of up to 187 ms. The maximum and the overrun also cover those at the limit of 200 ms, which a trace
 showed entering and leaving `slow_link`.
 
-Nice 0 was chosen first. An [independent check](bugs-history-checks.md#a-third-independent-check) then found its price: with 60,000
+Nice 0 was chosen first. An [independent check](bugs/collected-history-checks.md#a-third-independent-check) then found its price: with 60,000
 batteries behind hubs saturating 8 cores, a leader's loss took 500 to 996 ms, against 328 to 510 at nice 4. Further runs, side by side
 on a machine that was about a quarter slower:
 

@@ -45,7 +45,7 @@ so a restarted process reads entries that are not on the disk, and another fsync
 ## Evidence
 
 `RandomFaultScenario` ran 21,000 seeds of 5 simulated seconds each without a failure, after one fix
-(bugs-journal.md). To see what it can detect, we weakened one rule at a time:
+(bugs/collected-journal.md). To see what it can detect, we weakened one rule at a time:
 
 | Weakened rule | Failing seeds of 1,000 | Scripted test that fails |
 |---|---:|---|

@@ -52,4 +52,4 @@ seconds of `restore --dry-run` from the archive alone, in three alternating runs
 
 ## Gaps
 
-At first, a gap in the dispatch journal ended that journal. See [the fix](bug-restore-ends-dispatch-journal-at-gap.md).
+At first, a gap in the dispatch journal ended that journal. See [the fix](bugs/restore-ends-dispatch-journal-at-gap.md).

@@ -47,7 +47,7 @@ Another model that wrote none of them compared `b484b2c`, `73edddb`, and the cha
 | The simulation publishes a ruleset first, and imports prices only after a refusal | Stricter, with `PriceChecker` and `/3`. A seed now gives another run. | None |
 | `GatewayDeliveryTest`, and expected failures that became plain tests | Stricter | None |
 
-That model [changed the hub](bug-restarted-hub-is-blocked.md) of one test in `HubResendTest` itself, which this table does not cover.
+That model [changed the hub](bugs/restarted-hub-is-blocked.md) of one test in `HubResendTest` itself, which this table does not cover.
 
 ## Changes up to format version 4
 
@@ -65,7 +65,7 @@ A third such model compared the changes from `c58124f4` to `8b3be9cb`. No Spin m
 | `MeteringTest` exceeds the limit of early readings with a lead of an hour | Looser. Nothing checked the limit for short leads. | A test checks it. |
 | `EarlyReadingTest` waits for a seal | As strict. Backlog is now a plain test, and a value after the seal an expected failure. | None |
 | `BookedEnergyTest`, `ResplitTest`, `MinimumSetpointTest` and `BookingScheduleTest` use other energies | As strict: each is moved by one charge level, with the same tolerances. | None |
-| `UsableEnergyTest` is a plain test | Stricter, but the bug remained after a booked charge of an empty battery. | [Fixed](bug-last-charge-level-is-accepted-but-not-delivered.md) |
+| `UsableEnergyTest` is a plain test | Stricter, but the bug remained after a booked charge of an empty battery. | [Fixed](bugs/last-charge-level-is-accepted-but-not-delivered.md) |
 | `ControlLoopTest.holdsMeanOfRandomLevelsAtTheStressRate` expects measured means within 1% | Too loose. It admitted a lossless fleet at 2% above its level, as in a failed attempt. | The tolerance is 0.3%. Instructions under 250 ms apart have an expected failure. |
 | `ControlLoopTest` trims frequent levels for a loss of 5%, not 20% | The fix for larger losses was undone, and their test is an expected failure again. | None |
 | `MissedStopTest` retires after the disconnection | As strict. The former order is a plain test at another gateway, and two remaining cases are expected failures. | None |
@@ -98,16 +98,16 @@ A fourth such model compared the changes from `af039b7f` to `aafe9706`. No Spin 
 | The seeded bug `setpoints-before-commit`, fixtures and changed signatures | The same faults and assertions | None |
 
 That model also undid the fixes behind new cases of `StatementStoreTest`, `RestoreSpoolTest`, `RestoreGapSpansTest` and `NodeIdentityTest`, which had never been seen to fail.
-Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes without its fix](bug-restore-cannot-read-spool-with-backlog.md).
+Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes without its fix](bugs/restore-cannot-read-spool-with-backlog.md).
 
 A fifth such model read the changes from `aafe9706` to `3045ef4c`. No assertion was loosened. Two tests of `EnergyProjectionTest` became expected failures with the same values,
-when [their fix was undone](bug-projection-ignores-power.md).
+when [their fix was undone](bugs/projection-ignores-power.md).
 
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
   Such a client is not told to resend an undecided reading after 5 s.
-- A value that is not early, live or backlog, [replaces](bug-blocking-early-reading-displaced-true-one.md) an acknowledged early one of its second until the seal.
+- A value that is not early, live or backlog, [replaces](bugs/blocking-early-reading-displaced-true-one.md) an acknowledged early one of its second until the seal.
 - A former hub may upload a battery's readings up to the change of hub. Later ones can be refused as `after_hub_change`.
 - Immediate power is refused once no gateway has been able to send for 2 s.
 - An identity's own flood of ceases or cancellations can get one refused `overloaded`.

@@ -110,7 +110,7 @@ refusal. But one accepted command stopped every region's dispatch without a warn
 
 The leader now refuses or postpones a switch to `gb-balancing/2` until every region has prices, and the simulated administrator no longer repeats
 the import for it. The released docs publish `gb-balancing/1` before its prices, so that order stays valid and gets a warning. The repeat is
-accepted for that version alone. It was [removed later](bug-loosened-checks.md).
+accepted for that version alone. It was [removed later](bugs/loosened-checks.md).
 
 ## Changes from `2fcdfb6` to `23f2c79`
 

@@ -8,7 +8,7 @@ Another model then compared each item with the present documents and known issue
 | Limit | Verdict | Reason |
 |---|---|---|
 | 500 ms is a target, and the liveness bounds start after a fault | Kept | No protocol bounds time on a stalled machine, and batteries need time to move. Late answers without idle CPU are a known issue. |
-| A site loss at 2,000,000 connections stopped dispatch | **Open bug** | [One cause](bug-busy-leader-hands-over.md) is fixed. The run was not repeated. |
+| A site loss at 2,000,000 connections stopped dispatch | **Open bug** | [One cause](bugs/busy-leader-hands-over.md) is fixed. The run was not repeated. |
 | Instructions are refused for size or missing prices | Kept | They could not be settled or verified. Reaching the size under `gb-balancing/2` is a known issue. |
 | A restart in a bare majority stops a journal | Kept | The running replicas cannot tell an old disk from a current one. |
 | Slow links, skewed clocks and shared certificates are not dispatched | Kept | Their setpoints would miss the deadline, or their energy could not be counted. |
@@ -25,7 +25,7 @@ Another model then compared each item with the present documents and known issue
 | Revision 0 may lack readings, and needs two settlers | Kept | A stopped shard must not stop settlement, and a correction counts them. Most clocks being ahead looks like an outage. |
 | The benchmark compares readings by battery and period | Removed | It also looks up each acknowledged second in the bundles (`HistoryCheckerTest`). |
 | A bundle proves no omission, meter or price | Kept | That needs evidence from outside the journal. |
-| The verifiers disagreed on large partial sums | [Fixed](bug-verifiers-disagree-on-partial-sums.md) | |
+| The verifiers disagreed on large partial sums | [Fixed](bugs/verifiers-disagree-on-partial-sums.md) | |
 | An old verifier refuses a new algorithm, and a lost archive file fails its exports | Kept | Neither can be recomputed. |
 | SLSA Build Level 1, without a pinned JDK | The level is kept, and the JDK is pinned | Level 2 needs a hosted builder. |
 | Links and inverters are simulated, in few runs | Kept | The project has no real fleet. |

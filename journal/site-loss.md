@@ -141,7 +141,7 @@ their hosts lost their network and unsynced writes in the next 3 s.
 
 **The reconnection targets are missed.** 90% of the lost site's batteries were back after 8 s, and 98% of the fleet 15 s after the restarted cluster was ready.
 The probable cause of the first tail is one gateway whose host withheld 1.6 of its 4 cores. It alone was still busy with handshakes 9 to 21 s after the fault, and 2,600 batteries
-returned together when their 20 s handshake timeout ended. A client now [tries a second gateway](bug-stalled-handshake.md) without abandoning the first.
+returned together when their 20 s handshake timeout ended. A client now [tries a second gateway](bugs/stalled-handshake.md) without abandoning the first.
 
 ### 2,000,000 connections: a failure
 

@@ -76,9 +76,9 @@ The DOM is built by a few functions of our own, since a framework would bring a 
 | Finding | Found by | Result |
 |---|---|---|
 | A restarted api node served statements before it had loaded the revocations | Reading the code while designing the login | It answers 503 until a leader has reported |
-| Two 5 kW simulated batteries metered 12.4 kW after a gateway pause | The chart in a test screenshot | The battery's clock had stepped back; fixed, see [bugs-gateway.md](bugs-gateway.md) |
+| Two 5 kW simulated batteries metered 12.4 kW after a gateway pause | The chart in a test screenshot | The battery's clock had stepped back; fixed, see [bugs/collected-gateway.md](bugs/collected-gateway.md) |
 | One simulated hub of 36 never stayed connected | "500 silent" in a benchmark screenshot | Reported: `NegativeArraySizeException` in the fleet simulator |
-| A simulated fleet told 3 kW first metered 4.5 kW | The chart in a test screenshot | The first reading covered up to 2 s; see [bugs-gateway.md](bugs-gateway.md) |
+| A simulated fleet told 3 kW first metered 4.5 kW | The chart in a test screenshot | The first reading covered up to 2 s; see [bugs/collected-gateway.md](bugs/collected-gateway.md) |
 | The latency panel counted 4,000 a minute at 2,000 instructions a minute | A benchmark screenshot | The operator client sends each to two api nodes, so the label says "answers" |
 | Under load every visible instruction was still `pending` | The same screenshot | *Pause list* and the search by id |
 

@@ -35,7 +35,7 @@ periods. It now keeps that list right, and fails only when a cut entry really is
 ## What the simulation missed
 
 A run of real processes on an overloaded machine lost readings in a way that only 2 of 15,000 seeds later hit
-([bugs-metering.md](bugs-metering.md)). The check existed, but the fault did not: pauses were cut short when
+([bugs/collected-metering.md](bugs/collected-metering.md)). The check existed, but the fault did not: pauses were cut short when
 the fault phase ended, so they almost never exceeded the 5 s tolerance. With pauses of at least 7 s, 8 of
 about 400 seeds failed. This was the second miss with one cause: a fault must be able to outlast every
 timeout in the system.

@@ -277,7 +277,7 @@ class RecoveryTest {
         () -> assertEquals(1, cluster.getLeaders().size()));
   }
 
-  /** The second execution of journal/bug-restart-in-bare-majority.md. */
+  /** The second execution of journal/bugs/restart-in-bare-majority.md. */
   @Test
   void leaderThatKeptRunningCannotVouchForADiskThatMatchesItsOwn() {
     SimulatedCluster cluster = new SimulatedCluster(1, 3);

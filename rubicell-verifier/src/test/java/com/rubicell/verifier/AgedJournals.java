@@ -1,12 +1,11 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
 import java.util.function.Consumer;
 
 /**

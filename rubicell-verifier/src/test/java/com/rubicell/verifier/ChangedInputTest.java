@@ -1,10 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.WorkedExamples;
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +13,10 @@ import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.vectors.WorkedExamples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

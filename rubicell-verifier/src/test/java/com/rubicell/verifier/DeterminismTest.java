@@ -1,17 +1,16 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.DayReplay;
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.SyntheticFleet;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.DayReplay;
+import com.rubicell.vectors.SyntheticFleet;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.BundleSigner;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.MerkleFrontier;
@@ -13,6 +11,7 @@ import com.rubicell.model.dispatch.Seal;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.vectors.BundleSigner;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
 import java.io.IOException;

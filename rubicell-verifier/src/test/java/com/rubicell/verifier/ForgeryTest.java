@@ -1,9 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SigningKey;
@@ -16,6 +12,9 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;

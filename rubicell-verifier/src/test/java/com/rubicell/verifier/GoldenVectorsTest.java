@@ -1,6 +1,5 @@
 package com.rubicell.verifier;
 
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 

@@ -1,11 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.WorkedExamples;
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.UnsettledBundle;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -28,6 +22,11 @@ import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.vectors.UnsettledBundle;
+import com.rubicell.vectors.WorkedExamples;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,6 +12,9 @@ import com.rubicell.settlement.market.AcceptanceCsv.Acceptance;
 import com.rubicell.settlement.market.AcceptanceCsv.Point;
 import com.rubicell.settlement.market.MarketCsv;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.math.BigDecimal;

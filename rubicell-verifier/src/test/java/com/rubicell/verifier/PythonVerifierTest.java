@@ -1,10 +1,9 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.VectorWriter;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.testkit.PythonVerifier;
+import com.rubicell.vectors.VectorWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,5 @@
 package com.rubicell.verifier;
 
-
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Baseline;

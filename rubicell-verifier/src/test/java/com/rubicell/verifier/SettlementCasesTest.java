@@ -1,10 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.WorkedExamples;
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -23,6 +18,10 @@ import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult.Line;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.AppliedSystemPrice;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.vectors.WorkedExamples;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;

@@ -1,9 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -23,6 +19,9 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.testkit.KnownIssue;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;

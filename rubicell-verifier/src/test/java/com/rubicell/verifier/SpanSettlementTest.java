@@ -1,9 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.WorkedExamples;
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +14,9 @@ import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.KnownIssue;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.vectors.WorkedExamples;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.math.BigInteger;

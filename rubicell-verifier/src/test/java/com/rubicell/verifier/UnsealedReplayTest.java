@@ -1,9 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.SyntheticJournals;
-import com.rubicell.vectors.BundleSigner;
-import com.rubicell.vectors.SyntheticSettler;
-
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -17,6 +13,9 @@ import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package com.rubicell.verifier;
 
-
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rubicell.testkit.PythonVerifier;

@@ -1,7 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.vectors.VectorWriter;
-
 import static com.rubicell.vectors.VerifierRun.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.vectors.VectorWriter;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.BundleReplay;
 import java.io.IOException;

@@ -102,7 +102,7 @@ public final class SyntheticJournals {
   }
 
   /** Appends a dispatch entry with an earlier time than its predecessor's, as no leader does. */
-  void appendBackdatedEntry(DispatchEntry payload, long entryTimeMillis) {
+  public void appendBackdatedEntry(DispatchEntry payload, long entryTimeMillis) {
     long currentTimeMillis = timeMillis;
     timeMillis = entryTimeMillis;
     appendEntry(payload);

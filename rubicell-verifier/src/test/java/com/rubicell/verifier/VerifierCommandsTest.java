@@ -1,6 +1,6 @@
 package com.rubicell.verifier;
 
-import static com.rubicell.vectors.VerifierRun.runCommand;
+import static com.rubicell.verifier.VerifierRun.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;

@@ -1,8 +1,8 @@
 package com.rubicell.testkit;
 
 /**
- * Marks the assertions of a test as expected to fail, because of a bug in the README's known
- * issues. The test's set-up runs outside these methods, so its failure is a real one.
+ * Marks the assertions of a test as expected to fail, because of a bug in the list of known issues.
+ * The test's set-up runs outside these methods, so its failure is a real one.
  */
 public final class KnownIssue {
   private KnownIssue() {}

@@ -1,0 +1,102 @@
+# Design journal
+
+Each file records one decision: the problem, every option with its figures, what failed, and why one was chosen. A file describes the
+code of its time, and [the docs](../README.md#documentation) describe today's. [`bugs/`](bugs) has one file for each cause of bugs; those
+named `collected-*` hold the smaller ones of an area.
+
+## Journals and consensus
+
+- [Our own consensus, or a library](own-consensus.md)
+- [One journal, or one for dispatch and several for readings](separate-journals.md)
+- [Commit latency of the journal](commit-latency.md)
+- [Failover within 135 ms, without spurious elections](failover.md)
+- [The first failover between hosts](failover-between-hosts.md)
+- [Leadership follows service](leader-placement.md)
+- [A rolling restart at peak](rolling-restart.md)
+- [Node messages: one record codec instead of SBE](node-messages.md)
+- [Node identity: clusters, installations and certificates](node-identity.md)
+- [Format evolution: versions on components instead of tags](format-evolution.md)
+- [Size limits: refuse or divide before the append](size-limits.md)
+
+## Dispatch
+
+- [Splitting instructions](split.md)
+- [The sparse, incremental split](sparse-split.md)
+- [Holding the level](control-loop.md)
+- [A region's level during an outage](outage-level.md)
+- [Bookings as spans](bookings.md)
+- [Projecting energy through a schedule](booked-energy.md)
+- [Outcomes and fleet imports](outcomes-and-imports.md)
+- [Instructions that an outage leaves unsent](unsent-instructions.md)
+- [The dispatch leader's thread](leader-thread.md)
+- [Fairness among the callers of queries](query-fairness.md)
+- [Latency of the api node and the operator client](api-latency.md)
+
+## Delivery
+
+- [The acknowledgement barrier](barrier.md)
+- [The tail of acknowledgements](acknowledgement-tail.md)
+- [Holding setpoints during a burst](burst-hold.md)
+- [Continuations](continuations.md)
+- [Pacing setpoints](setpoint-pacing.md)
+- [Congestion between a gateway and its batteries](congestion.md)
+- [Links over 200 ms](long-links.md)
+- [Gateways that cannot send](slow-gateways.md)
+- [Delivery when CPUs are short](overload.md)
+- [Each delivery mechanism alone](delivery-mechanisms.md)
+- [Gateway I/O](gateway-io.md)
+- [The reconnect storm at the gateway](reconnect-storm.md)
+- [Losing a site](site-loss.md)
+
+## Readings
+
+- [The reading batch format](reading-format.md)
+- [Counting each reading once](reading-deduplication.md)
+- [The acknowledgement of a live reading](reading-acknowledgements.md)
+- [Refusals, clocks and stalled shards](reading-refusals.md)
+
+## Settlement and audits
+
+- [The second algorithm versions](second-algorithm-versions.md)
+- [Carried state and bundles](carried-state-and-bundles.md)
+- [Corrections that cost what changed, and bundles that do not grow with age](corrections-and-bundle-size.md)
+- [The attestation format](attestation-format.md)
+- [What a passing verification must cover](audit-completeness.md)
+- [Auditing without a person](continuous-audit.md)
+- [A second verifier from the specification alone](second-verifier.md)
+- [The speed and size of a full period](verify-speed.md)
+- [Answering a household](household-queries.md)
+
+## Operations
+
+- [Publication, the archive and restore](settlers-and-archive.md)
+- [Keeping published bytes](archive-integrity.md)
+- [Restore](restore.md)
+- [Certificates for a whole fleet, and two installation faults](bulk-certificates.md)
+- [The web console](web-console.md)
+- [Start-up: 18 JVMs on two cores](start-up.md)
+- [Which scheduling, warm-ups and JVM options pay](jvm-tuning.md)
+- [Thread scheduling](thread-scheduling.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [A benchmark that does not flatter the product](field-benchmark.md)
+- [A fan-out against HiveMQ](broker-comparison.md)
+- [The servers' cores and memory after the sparse split](server-cost.md)
+- [What the fixes of format versions 3 and 4 cost](cost-of-correctness-fixes.md)
+- [Separate machines: real faults, and how far the design scales](separate-machines.md)
+- [Long runs: an hour of faults, a live period and a whole day](long-runs.md)
+
+## Tests and reviews
+
+- [Simulating the whole system](whole-system-simulation.md)
+- [Widening the simulation](wider-simulation.md)
+- [Checking promises from client histories](history-checker.md)
+- [An independent check of the promises](independent-promise-check.md)
+- [Evidence that the tests of faults A and B can fail](fault-evidence.md)
+- [Review of the changed checks and the new safety arguments](review-of-checks.md)
+- [Review of changed tests](review-of-changed-tests.md)
+- [Review of the documented limits](review-of-limits.md)
+- [The time that tests take](test-time.md)
+- [Suspected bugs that nobody has reproduced](open-leads.md)

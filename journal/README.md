@@ -71,6 +71,7 @@ named `collected-*` hold the smaller ones of an area.
 
 - [Publication, the archive and restore](settlers-and-archive.md)
 - [Keeping published bytes](archive-integrity.md)
+- [An archive names its cluster and epoch](archive-identity.md)
 - [Restore](restore.md)
 - [Certificates for a whole fleet, and two installation faults](bulk-certificates.md)
 - [The web console](web-console.md)

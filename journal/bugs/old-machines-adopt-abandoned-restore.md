@@ -17,3 +17,5 @@ tell at adoption. Discarding signed statements automatically once the journal di
 
 **Test.** `StatementStoreTest.doesNotConfirmTheSealOfAnAbandonedRestore`, whose last assertion is expected to fail, and `confirmsASealOnceTheJournalHasDeliveredItOrALaterOne`.
 Both were first run without the fix in a later review, and failed. The first also fails if only the comparison of the hashes is removed. They test the store alone, not the report in `Settler`.
+
+**Later.** [A marker, and a directory for each epoch](../archive-identity.md), replaced this and closed what was open.

@@ -34,3 +34,5 @@ settlers have started.
 `RestoreArchiveTest.createsALostLocalArchiveAgain` and `SettlerReadinessTest.doesNotArchiveToTheEmptyMountPointOfAReplacedHost`.
 `ClusterInitializerTest.createsAnArchiveOnAConfiguredMountOnlyWhileThatIsActive` covers local clusters, and
 `doesNotCreateAnArchiveInAnEmptyMountPoint` is the expected failure.
+
+**Later.** [A marker, and a directory for each epoch](../archive-identity.md), replaced this and closed what was open.

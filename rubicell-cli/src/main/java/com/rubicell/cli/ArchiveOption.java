@@ -1,10 +1,13 @@
 package com.rubicell.cli;
 
+import com.rubicell.attestation.TrustFile;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.settler.archive.Archive;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
+import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.history.ArchivedHistory;
+import com.rubicell.settler.history.LatestHistory;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,12 +15,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The option that selects the archive that a command reads. */
+/** The option that selects the archive of a command. */
 final class ArchiveOption {
   @Option(
       names = "--archive",
       paramLabel = "DIR",
-      description = "Archive directory to read (default: the [archive] table).")
+      description = "Archive directory (default: the [archive] table).")
   private @Nullable Path archiveDirectory;
 
   Archive openArchive(ClusterDirectory cluster) {
@@ -30,7 +33,9 @@ final class ArchiveOption {
   }
 
   ArchivedHistory openHistory(ClusterDirectory cluster) throws IOException {
-    return new ArchivedHistory(
-        List.of(openArchive(cluster)), TrustInputs.readTrustFile(cluster.getTrustFile()));
+    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
+    FileSource archive = openArchive(cluster);
+    var history = LatestHistory.findHistory(cluster.configuration(), List.of(archive), trustFile);
+    return new ArchivedHistory(List.of(history.layout().createView(archive)), trustFile);
   }
 }

@@ -75,7 +75,7 @@ final class ClusterInitCommand implements Callable<Integer> {
             : Objects.requireNonNullElseGet(localOptions, LocalOptions::new).createConfiguration();
     ClusterDirectory directory = ClusterInitializer.createCluster(cluster.getPath(), configuration);
     ClusterCommand.printWarnings(directory);
-    ArchiveSetup.findRequiredStep(directory.configuration()).ifPresent(System.out::println);
+    ArchiveSetup.findRequiredStep(directory).ifPresent(System.out::println);
     System.out.println(
         "Created cluster "
             + configuration.getSettings().clusterId()

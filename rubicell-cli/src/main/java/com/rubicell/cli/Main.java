@@ -50,6 +50,7 @@ public final class Main {
           "explain",
           "audit",
           "journal",
+          "archive",
           "restore",
           "simulate",
           "bench",

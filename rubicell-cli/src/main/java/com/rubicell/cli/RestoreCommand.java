@@ -69,8 +69,7 @@ public final class RestoreCommand implements Callable<Integer> {
       printReport(report, output);
     }
     if (restorer.hasEmptyArchive() && !isDryRun) {
-      ArchiveSetup.findRequiredStep(cluster.configuration())
-          .ifPresent(spec.commandLine().getErr()::println);
+      ArchiveSetup.findRequiredStep(cluster).ifPresent(spec.commandLine().getErr()::println);
     }
     return 0;
   }

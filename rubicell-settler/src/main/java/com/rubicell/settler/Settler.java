@@ -12,9 +12,11 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Archive;
 import com.rubicell.settler.archive.ArchiveConfiguration;
+import com.rubicell.settler.archive.ArchiveMarker;
 import com.rubicell.settler.archive.Archiver;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.DiskReserve;
+import com.rubicell.settler.archive.EpochLayout;
 import com.rubicell.settler.archive.FileCache;
 import com.rubicell.settler.archive.SealManifest.PublishedStatement;
 import com.rubicell.settler.archive.Storage;
@@ -94,10 +96,6 @@ public final class Settler {
     this.journalWriter = new JournalWriter(environment, dispatchClient);
     var configuration =
         context.getSection(SettlerConfiguration.TABLE_NAME, SettlerConfiguration.class);
-    Archive archive =
-        context
-            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
-            .createSettlerArchive(Objects.requireNonNull(context.getNodeDirectory().getParent()));
     List<NodeId> peers =
         context.getSettings().getSettlers().stream()
             .filter(node -> !node.equals(context.getNodeId()))
@@ -106,6 +104,15 @@ public final class Settler {
     reachability = new Reachability(environment, peers, peerClient, reachesDispatchMajority);
     keyDirectory = new KeyDirectory(context.getNodeId(), context.getNodeDirectory());
     keyRing = keyDirectory.loadKeys();
+    Archive archive =
+        context
+            .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class)
+            .createSettlerArchive(
+                Objects.requireNonNull(context.getNodeDirectory().getParent()),
+                ArchiveMarker.Owner.readOwner(
+                    context.getSettings().clusterId(), context.getNodeDirectory()),
+                EpochLayout.fromConfiguration(context.getConfiguration()),
+                () -> keyRing.trustFile());
     Path directory = context.getDataDirectory();
     catalog = new Catalog(directory);
     int threadCount = configuration.getReplayThreadCount();

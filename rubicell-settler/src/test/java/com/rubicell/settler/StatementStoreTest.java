@@ -197,10 +197,6 @@ class StatementStoreTest {
     store.recordEntry(createSealEntry(1, /* term= */ 1));
 
     assertFalse(store.confirmSeal(1));
-    List<StatementSummary> statements = store.listStatements(0, 10).statements();
-    KnownIssue.expectFailure(
-        "the old machines serve the statements that an abandoned restore has archived",
-        () -> assertEquals(List.of(), statements));
   }
 
   private static Entry createSealEntry(long sealNumber, long term) {

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.attestation.SigningKey;
+import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.settler.archive.DirectoryArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +107,7 @@ class SettlerReadinessTest {
       fixture.waitForStatus(replica, "first_index", index -> index.asLong() > 1);
     }
     cluster.getSettings().getSettlers().forEach(cluster::killNode);
-    Files.createDirectory(newArchive.resolve("manifests"));
+    ArchiveSetup.markArchive(cluster.getDirectory(), new DirectoryArchive(newArchive));
     mountArchive(newArchive);
     List<NodeId> emptySettlers = List.of(NodeId.parse("settler-1"), SETTLER);
     for (NodeId settler : emptySettlers) {
@@ -133,7 +135,7 @@ class SettlerReadinessTest {
     for (NodeId settler : cluster.getSettings().getSettlers()) {
       fixture.waitForStatus(settler, "archive_failure", JsonNode::isTextual);
     }
-    assertFalse(Files.exists(mountPoint.resolve("manifests")));
+    assertEquals(List.of(), List.of(mountPoint.toFile().list()));
   }
 
   private static void mountArchive(Path target) throws IOException {

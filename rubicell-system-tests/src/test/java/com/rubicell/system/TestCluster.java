@@ -11,6 +11,7 @@ import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.loadtest.bench.Polling;
 import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.protocol.NodeId;
@@ -59,6 +60,9 @@ public final class TestCluster {
       throws IOException, InterruptedException {
     LocalCluster cluster = createCluster(directory, editor);
     try {
+      if (ArchiveSetup.findRequiredStep(cluster.getDirectory()).isPresent()) {
+        runCommand(cluster, "archive", "init").requireSuccess();
+      }
       cluster.start();
       cluster.waitUntilReady(TIMEOUT);
     } catch (IOException e) {

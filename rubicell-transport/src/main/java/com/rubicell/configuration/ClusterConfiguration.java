@@ -38,6 +38,7 @@ public final class ClusterConfiguration {
   private final List<String> serviceNames;
   private final int plannedConnectionCount;
   private final int feedEpoch;
+  private final List<String> epochFirstSeals;
   private final boolean isPlaintext;
   private final boolean allowsFaultInjection;
 
@@ -63,6 +64,8 @@ public final class ClusterConfiguration {
     serviceNames = cluster.getTexts("service_names", Topology.HOST);
     plannedConnectionCount = cluster.getInt("planned_connections", 0, 1, Integer.MAX_VALUE);
     feedEpoch = cluster.getInt("feed_epoch", 1, 1, settings.epoch());
+    epochFirstSeals =
+        cluster.getTexts("epoch_first_seals", Pattern.compile("[0-9]{1,5}:[0-9]{1,18}"));
     isPlaintext = parseLoopbackFlag(cluster, "plaintext", topology);
     allowsFaultInjection = parseLoopbackFlag(cluster, "fault_injection", topology);
     cluster.refuseUnknownKeys();
@@ -110,6 +113,11 @@ public final class ClusterConfiguration {
   /** Returns the epoch of the last restore that may have reused an event's index, or 1. */
   public int getFeedEpoch() {
     return feedEpoch;
+  }
+
+  /** Returns {@code EPOCH:SEAL} for each restore whose seals belong to this epoch's history. */
+  public List<String> getEpochFirstSeals() {
+    return epochFirstSeals;
   }
 
   public boolean isPlaintext() {

@@ -60,7 +60,6 @@ public final class ClusterInitializer {
     if (Files.exists(directory.getAuthorityDirectory()) || Files.exists(root.resolve("hosts"))) {
       throw new IOException(root + " already holds a cluster; choose another directory");
     }
-    ArchiveSetup.createLocalArchive(configuration);
     ClusterSettings settings = configuration.getSettings();
     var authority =
         CertificateAuthority.create(directory.getAuthorityDirectory(), settings.clusterId());
@@ -70,6 +69,7 @@ public final class ClusterInitializer {
           .save(directory.getCredentialsDirectory(role));
     }
     writeHostFiles(directory, List.of());
+    ArchiveSetup.createOwnArchives(directory, settings.getSettlers(), directory.root());
     PrivateFiles.write(root.resolve(ClusterConfiguration.FILE_NAME), configuration.format());
     return directory;
   }
@@ -125,6 +125,11 @@ public final class ClusterInitializer {
             directory, CertificateAuthority.load(directory.getAuthorityDirectory()), node);
       }
     }
+    // A settler on a new host needs a new archive only if each host has its own.
+    ArchiveSetup.createOwnArchives(
+        directory,
+        newNodes.stream().filter(node -> node.role() == NodeRole.SETTLER).toList(),
+        directory.root().resolve("hosts"));
     String trustFile = Files.readString(directory.getTrustFile());
     for (NodeId node : nodes) {
       writeCpuWeight(directory.getHostDirectory(node), node);

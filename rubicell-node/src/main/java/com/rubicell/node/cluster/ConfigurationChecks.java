@@ -91,17 +91,20 @@ public final class ConfigurationChecks {
 
   private static Map<String, Object> listFixedSettings(ClusterConfiguration configuration) {
     ClusterSettings settings = configuration.getSettings();
-    return new TreeMap<>(
-        Map.of(
-            "cluster.id", settings.clusterId(),
-            "cluster.epoch", settings.epoch(),
-            "cluster.feed_epoch", configuration.getFeedEpoch(),
-            "cluster.initial_shard_count", settings.meteringShardCount(),
-            "cluster.period_s", settings.periodSeconds(),
-            "cluster.close_grace_s", settings.closeGraceSeconds(),
-            "cluster.assessment_window_s", settings.assessmentWindowSeconds(),
-            "cluster.settlement_start", settings.settlementStartSecond(),
-            "the number of dispatch nodes", settings.dispatchReplicaCount(),
-            "the number of settlers", settings.settlerCount()));
+    var values =
+        new TreeMap<String, Object>(
+            Map.of(
+                "cluster.id", settings.clusterId(),
+                "cluster.epoch", settings.epoch(),
+                "cluster.feed_epoch", configuration.getFeedEpoch(),
+                "cluster.initial_shard_count", settings.meteringShardCount(),
+                "cluster.period_s", settings.periodSeconds(),
+                "cluster.close_grace_s", settings.closeGraceSeconds(),
+                "cluster.assessment_window_s", settings.assessmentWindowSeconds(),
+                "cluster.settlement_start", settings.settlementStartSecond(),
+                "the number of dispatch nodes", settings.dispatchReplicaCount(),
+                "the number of settlers", settings.settlerCount()));
+    values.put("cluster.epoch_first_seals", configuration.getEpochFirstSeals());
+    return values;
   }
 }

@@ -1,5 +1,6 @@
 package com.rubicell.node.restore;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.configuration.ClusterConfiguration;
@@ -14,6 +15,7 @@ import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.settler.archive.EpochLayout;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.StoredSeal;
@@ -75,12 +77,16 @@ public final class ClusterRestorer {
                 .configuration()
                 .edit(document -> document.withObjectProperty("cluster").put("epoch", epoch)));
     settings = cluster.configuration().getSettings();
-    sources = new RestoreSources(cluster, archive);
+    sources = new RestoreSources(oldCluster, archive);
+    EpochLayout layout = sources.getLatestHistory().layout();
+    requireNewEpoch(epoch, sources.getLatestHistory().lastUsedEpoch(), "the archive");
+    previousEpoch = Math.max(previousEpoch, layout.findLastEpoch());
     TrustFile trustFile = sources.getTrustFile();
     List<FileSource> stores = sources.getStores();
     history = new ArchivedHistory(stores, trustFile);
     snapshots = new ArchivedSnapshots(stores, trustFile, history.getLastManifestNumber());
-    lastArchivedSeal = new ArchivedHistory(List.of(archive), trustFile).findLastSignedSeal();
+    lastArchivedSeal =
+        new ArchivedHistory(List.of(layout.createView(archive)), trustFile).findLastSignedSeal();
   }
 
   public boolean hasEmptyArchive() {
@@ -103,7 +109,7 @@ public final class ClusterRestorer {
       try (var stagingArea = new StagingArea(oldCluster, cluster)) {
         RestoreReport report = rebuildJournals(stagingArea::createSeeders);
         if (hasEmptyArchive()) {
-          ArchiveSetup.createLocalArchive(cluster.configuration());
+          ArchiveSetup.createOwnArchives(cluster, settings.getSettlers(), cluster.root());
         }
         stagingArea.installDirectories(createConfiguration(report.journals().getFirst()));
         return report;
@@ -113,17 +119,25 @@ public final class ClusterRestorer {
     }
   }
 
-  /** The index of a lost entry is reused, which invalidates the positions of the event feed. */
   private ClusterConfiguration createConfiguration(RestoreReport.Journal dispatch) {
+    EpochLayout layout =
+        sources
+            .getLatestHistory()
+            .layout()
+            .addEpoch(settings.epoch(), history.getLastManifestNumber() + 1);
     // A directory that missed a restore does not know whether that one lost entries.
     boolean isDirectoryCurrent = previousEpoch == oldCluster.configuration().getSettings().epoch();
-    return dispatch.complete() && dispatch.gaps().isEmpty() && isDirectoryCurrent
-        ? cluster.configuration()
-        : cluster
-            .configuration()
-            .edit(
-                document ->
-                    document.withObjectProperty("cluster").put("feed_epoch", settings.epoch()));
+    return cluster
+        .configuration()
+        .edit(
+            document -> {
+              ObjectNode table = document.withObjectProperty("cluster");
+              layout.formatStarts().forEach(table.putArray("epoch_first_seals")::add);
+              // The index of a lost entry is reused, which invalidates the event feed's positions.
+              if (!(dispatch.complete() && dispatch.gaps().isEmpty() && isDirectoryCurrent)) {
+                table.put("feed_epoch", settings.epoch());
+              }
+            });
   }
 
   private RestoreReport rebuildJournals(IntFunction<List<ReplicaSeeder>> seedersOfJournal)

@@ -14,6 +14,7 @@ import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.history.ArchivedHistory;
+import com.rubicell.settler.history.LatestHistory;
 import com.rubicell.settler.history.RetryingFileSource;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.settler.signing.KeyRing;
@@ -37,6 +38,7 @@ final class RestoreSources {
   private final List<FileSource> stores;
   private final TrustFile trustFile;
   private final long lastArchivedSeal;
+  private final LatestHistory latestHistory;
 
   RestoreSources(ClusterDirectory cluster, FileSource archive) throws IOException {
     this.cluster = cluster;
@@ -45,10 +47,12 @@ final class RestoreSources {
         cluster
             .configuration()
             .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
-    archives =
+    List<FileSource> wholeArchives =
         addDirectories(
             List.of(archive),
             settler -> configuration.resolveDirectory(cluster.getHostDirectory(settler)));
+    latestHistory = LatestHistory.findHistory(cluster.configuration(), wholeArchives, trustFile);
+    archives = wholeArchives.stream().map(latestHistory.layout()::createView).toList();
     stores = addDirectories(archives, cluster::getDataDirectory);
     long sealNumber = 0;
     for (FileSource source : archives) {
@@ -65,6 +69,10 @@ final class RestoreSources {
   /** Returns the last seal in any archive, or 0. */
   long getLastArchivedSeal() {
     return lastArchivedSeal;
+  }
+
+  LatestHistory getLatestHistory() {
+    return latestHistory;
   }
 
   TrustFile getTrustFile() {

@@ -13,6 +13,8 @@ import com.rubicell.attestation.TrustedKey;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
@@ -218,58 +220,33 @@ class ClusterInitializerTest {
             .edit(
                 document -> document.putObject("archive").put("directory", mountPoint.toString())));
 
-    KnownIssue.expectFailure(
-        "a loopback cluster takes an empty mount point that fstab lacks for a new archive",
-        () -> assertTrue(Files.notExists(mountPoint.resolve("manifests"))));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"mount point", "mount point/production", "link/production"})
-  void createsAnArchiveOnAConfiguredMountOnlyWhileThatIsActive(String path, @TempDir Path root)
-      throws IOException {
-    Path mountPoint = Files.createDirectory(root.resolve("mount point")).toRealPath();
-    Files.createSymbolicLink(root.resolve("link"), mountPoint);
-    String line = "server:/export " + mountPoint.toString().replace(" ", "\\040");
-    var mounts =
-        new MountTable(
-            Files.write(
-                root.resolve("fstab"),
-                List.of(
-                    "# " + root,
-                    "",
-                    "disk none swap",
-                    "disk " + root + "/mount xfs",
-                    line + "/ nfs")),
-            Files.writeString(root.resolve("mounts"), "disk / ext4\n"));
-    ClusterConfiguration configuration =
-        cluster
-            .configuration()
-            .edit(document -> document.putObject("archive").put("directory", root + "/" + path));
-
-    ArchiveSetup.createLocalArchive(configuration, mounts);
+    ClusterDirectory created = ClusterDirectory.open(root);
     assertEquals(List.of(), List.of(mountPoint.toFile().list()));
-    assertTrue(ArchiveSetup.findRequiredStep(configuration).isPresent());
+    assertTrue(ArchiveSetup.findRequiredStep(created).orElseThrow().contains("archive init"));
 
-    Files.writeString(mounts.activeFile(), line + " nfs4 rw 0 0\n");
-    ArchiveSetup.createLocalArchive(configuration, mounts);
-    assertTrue(ArchiveSetup.findRequiredStep(configuration).isEmpty());
+    ArchiveSetup.markArchive(created, new DirectoryArchive(mountPoint));
+    assertTrue(ArchiveSetup.findRequiredStep(created).isEmpty());
+    var error =
+        assertThrows(
+            IOException.class,
+            () -> ArchiveSetup.markArchive(cluster, new DirectoryArchive(mountPoint)));
+    assertTrue(error.getMessage().contains("belongs to the cluster"), error.getMessage());
   }
 
-  /** The kernel lists an active mount by its real path. */
-  @ParameterizedTest
-  @ValueSource(strings = {"link/volume/archive", "target/volume/archive"})
-  void resolvesLinksInAConfiguredMountPoint(String path, @TempDir Path root) throws IOException {
-    Path target = Files.createDirectory(root.resolve("target")).toRealPath();
-    Files.createSymbolicLink(root.resolve("link"), target);
-    var mounts =
-        new MountTable(
-            Files.writeString(root.resolve("fstab"), "disk " + root + "/link/volume xfs\n"),
-            Files.writeString(root.resolve("mounts"), "disk / ext4\n"));
-    assertTrue(mounts.isUnmounted(root.resolve(path)));
-    assertFalse(mounts.isUnmounted(target.resolve("archive")));
+  @Test
+  void marksTheArchiveOfANewHostButNotASharedOneThatIsMissing(@TempDir Path root)
+      throws IOException {
+    ClusterDirectory withHostArchives =
+        ClusterInitializer.createCluster(
+            root,
+            new ClusterConfiguration(LocalTopology.createDocument(1, 1, 1))
+                .edit(document -> document.putObject("archive").put("directory", "own")));
+    assertTrue(ArchiveSetup.findRequiredStep(withHostArchives).isEmpty());
 
-    Files.writeString(mounts.activeFile(), "disk " + target + "/volume xfs\n");
-    assertFalse(mounts.isUnmounted(root.resolve(path)));
+    Directories.deleteRecursively(cluster.root().resolve("archive"));
+    assignHost("127.0.0.2", NodeId.parse("settler-0"));
+    ClusterInitializer.writeHostFiles(cluster, List.of());
+    assertTrue(ArchiveSetup.findRequiredStep(cluster).isPresent());
   }
 
   private NodeId[] listAddedReplicas() {

@@ -285,7 +285,7 @@ class RestoreArchiveTest extends RestoreFixture {
 
     createRestorer(true).restoreCluster();
 
-    assertTrue(Files.isDirectory(cluster.root().resolve("archive/manifests")));
+    assertTrue(Files.exists(cluster.root().resolve("archive/archive.json")));
   }
 
   @Test

@@ -1,11 +1,12 @@
 package com.rubicell.settler.archive;
 
+import com.rubicell.attestation.TrustFile;
 import com.rubicell.configuration.ConfigurationException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,25 +54,14 @@ public record ArchiveConfiguration(
         credentials);
   }
 
-  /** Creates the client of a settler, for which a hung or unmounted archive is an outage. */
-  public Archive createSettlerArchive(Path baseDirectory) {
+  /** Creates the client of a settler, for which a hung or unmarked archive is an outage. */
+  public Archive createSettlerArchive(
+      Path baseDirectory,
+      ArchiveMarker.Owner owner,
+      EpochLayout layout,
+      Supplier<TrustFile> trustFile) {
     return new TimeoutArchive(
-        findAbsoluteDirectory()
-            .<Archive>map(root -> new MountedArchive(new DirectoryArchive(root)))
-            .orElseGet(() -> createArchive(baseDirectory)),
-        CALL_TIMEOUT);
-  }
-
-  /** Returns the directory without which settlers take the archive for an empty mount point. */
-  public Optional<Path> findMountMarker() {
-    return findAbsoluteDirectory().map(root -> root.resolve(ManifestFiles.DIRECTORY));
-  }
-
-  private Optional<Path> findAbsoluteDirectory() {
-    return Optional.ofNullable(directory)
-        .map(Path::of)
-        .filter(Path::isAbsolute)
-        .map(Path::normalize);
+        new ClusterArchive(createArchive(baseDirectory), owner, layout, trustFile), CALL_TIMEOUT);
   }
 
   /** Returns the directory that holds the archive unless a bucket does. */

@@ -166,7 +166,7 @@ class ArchiveErrorTest {
     assertThrows(IOException.class, newStore::archiveAllSeals);
     assertArrayEquals(new String[0], mountPoint.toFile().list());
 
-    Files.createDirectory(mountPoint.resolve("manifests"));
+    ArchiveMarker.claimArchive(new DirectoryArchive(mountPoint), TestStore.OWNER);
     newStore.archiveAllSeals();
     assertTrue(Files.exists(mountPoint.resolve(FIRST_MANIFEST)));
   }
@@ -246,7 +246,8 @@ class ArchiveErrorTest {
   private TestStore createEmptyStore(Path mountPoint, FileSource peers) throws IOException {
     Archive unmountedArchive =
         new ArchiveConfiguration(mountPoint.toString(), null, null, null, null, null)
-            .createSettlerArchive(directory);
+            .createSettlerArchive(
+                directory, TestStore.OWNER, EpochLayout.ROOT, () -> TestStore.TRUST_FILE);
     return new TestStore(directory.resolve("empty-store"), unmountedArchive, peers);
   }
 

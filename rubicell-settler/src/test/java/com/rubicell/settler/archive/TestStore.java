@@ -24,6 +24,7 @@ import java.util.Set;
 public final class TestStore {
   public static final FileSource NO_PEERS = _ -> Optional.empty();
   private static final SigningKey KEY = SigningKey.generate(new SecureRandom());
+  static final ArchiveMarker.Owner OWNER = new ArchiveMarker.Owner("test", "authority");
   static final TrustFile TRUST_FILE =
       new TrustFile(
           "test",

@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.fleet;
 
 import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.UsableEnergy;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,7 +31,7 @@ public final class PlannedTransfers {
   public final class Transfer {
     private final int sourceIndex;
     private final BitSet offsets = new BitSet();
-    private Storage storage = Storage.ZERO;
+    private UsableEnergy storage = UsableEnergy.ZERO;
     private long sumExpiryMillis;
 
     private Transfer(int sourceIndex) {
@@ -47,10 +47,13 @@ public final class PlannedTransfers {
       return offsets;
     }
 
-    public Storage getStorage() {
+    public UsableEnergy getStorage() {
       if (timeMillis >= sumExpiryMillis) {
         Region source = state.getFleet().getRegion(sourceIndex);
-        storage = offsets.stream().mapToObj(source::getStorage).reduce(Storage.ZERO, Storage::add);
+        storage =
+            offsets.stream()
+                .mapToObj(source::getStorage)
+                .reduce(UsableEnergy.ZERO, UsableEnergy::add);
         sumExpiryMillis = timeMillis + MAX_SUM_AGE_MILLIS;
       }
       return storage;

@@ -1,6 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.UsableEnergy;
 import com.rubicell.dispatch.schedule.PowerProjection;
 import com.rubicell.dispatch.split.BatteryClasses;
 import com.rubicell.dispatch.split.Capacity;
@@ -144,12 +144,12 @@ public final class Region {
     return classes.sumProjectedWatts(projection);
   }
 
-  public Storage getStorage(int offset) {
+  public UsableEnergy getStorage(int offset) {
     return classes.getStorage(offset);
   }
 
   /** Returns the sum of {@link #getStorage} over all offsets, in constant time. */
-  public Storage sumStorage() {
+  public UsableEnergy sumStorage() {
     return classes.sumStorage();
   }
 

@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.UsableEnergy;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
@@ -225,16 +225,16 @@ public final class BookingPlanner {
       int regionIndex, Direction direction, Span span, long durationMillis) {
     Region region = fleet.getRegion(regionIndex);
     long transferMillis = transfers.getEffectiveMillis();
-    Storage members = region.sumStorage();
+    UsableEnergy members = region.sumStorage();
     List<Transfer> arrivals = List.of();
     if (transferMillis <= span.startMillis()) {
       arrivals = transfers.listArrivals(regionIndex);
       for (Transfer departure : transfers.listDepartures(regionIndex)) {
         members = members.subtract(departure.getStorage());
       }
-      members = arrivals.stream().map(Transfer::getStorage).reduce(members, Storage::add);
+      members = arrivals.stream().map(Transfer::getStorage).reduce(members, UsableEnergy::add);
     }
-    Storage.ChargeShift shift =
+    UsableEnergy.ChargeShift shift =
         members.computeShiftTo(
             projection.projectStorage(regionIndex, span.startMillis(), direction));
     return new SpanBatteries(

@@ -1,6 +1,6 @@
 package com.rubicell.dispatch.schedule;
 
-import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.UsableEnergy;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.PlannedTransfers;
@@ -35,8 +35,8 @@ public final class EnergyProjection {
 
   /** A region's energy at one time of a projection. */
   private static final class Balance {
-    private final Storage present;
-    private Storage storage;
+    private final UsableEnergy present;
+    private UsableEnergy storage;
 
     /**
      * Losses are deducted at the next export, so that they never make capacity free for an import.
@@ -53,7 +53,7 @@ public final class EnergyProjection {
     private long excessImportJoules;
     private long excessExportJoules;
 
-    Balance(Storage present) {
+    Balance(UsableEnergy present) {
       this.present = present;
       storage = present;
     }
@@ -106,7 +106,7 @@ public final class EnergyProjection {
      * Returns the storage without the energy that only took batteries out of their last level, or
      * that exceeded their power limits.
      */
-    Storage deductThreshold(Direction direction) {
+    UsableEnergy deductThreshold(Direction direction) {
       return storage.addStored(
           storage.limitChange(
               direction == Direction.EXPORT
@@ -116,8 +116,8 @@ public final class EnergyProjection {
     }
 
     /** Adds batteries, given by their present storage, that follow {@code source} until now. */
-    void addArrival(Storage arrival, Balance source) {
-      Storage projected = source.projectPart(arrival, 0);
+    void addArrival(UsableEnergy arrival, Balance source) {
+      UsableEnergy projected = source.projectPart(arrival, 0);
       storage = storage.add(projected);
       excessImportJoules +=
           projected.storedJoules()
@@ -130,7 +130,7 @@ public final class EnergyProjection {
     }
 
     /** Projects a part of {@code present}, as if the region had {@code addedJoules} more. */
-    private Storage projectPart(Storage part, long addedJoules) {
+    private UsableEnergy projectPart(UsableEnergy part, long addedJoules) {
       return present.computeShiftTo(storage.addStored(addedJoules)).applyTo(part);
     }
 
@@ -198,7 +198,7 @@ public final class EnergyProjection {
   }
 
   /** Returns the region's storage at {@code untilMillis}, for a flow in {@code direction}. */
-  Storage projectStorage(int regionIndex, long untilMillis, Direction direction) {
+  UsableEnergy projectStorage(int regionIndex, long untilMillis, Direction direction) {
     return projectSchedule(regionIndex, untilMillis, direction).deductThreshold(direction);
   }
 
@@ -214,7 +214,7 @@ public final class EnergyProjection {
   private Balance projectBalance(
       int regionIndex, List<Level> levels, long untilMillis, long[] missingJoules) {
     projectedLevelCount += levels.size();
-    Storage present = fleet.getRegion(regionIndex).sumStorage();
+    UsableEnergy present = fleet.getRegion(regionIndex).sumStorage();
     ChargeOverrun overrun = overrunSource.apply(regionIndex);
     var balance =
         new Balance(
@@ -224,7 +224,7 @@ public final class EnergyProjection {
     long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
     followLevels(balance, levels, timeMillis, Math.min(untilMillis, transferMillis), missingJoules);
     if (transferMillis <= untilMillis) {
-      Storage.ChargeShift shift = present.computeShiftTo(balance.storage);
+      UsableEnergy.ChargeShift shift = present.computeShiftTo(balance.storage);
       for (PlannedTransfers.Transfer departure : transfers.listDepartures(regionIndex)) {
         balance.storage = balance.storage.subtract(shift.applyTo(departure.getStorage()));
       }

@@ -1,6 +1,6 @@
 package com.rubicell.dispatch.split;
 
-import com.rubicell.dispatch.Storage;
+import com.rubicell.dispatch.UsableEnergy;
 import com.rubicell.dispatch.schedule.PowerProjection;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.PowerLimits;
@@ -48,7 +48,7 @@ public final class BatteryClasses {
   private final IntArrayList linkClasses = IntArrayList.of(0);
 
   /** The sum of {@link #getStorage} over all offsets. */
-  private Storage totalStorage = Storage.ZERO;
+  private UsableEnergy totalStorage = UsableEnergy.ZERO;
 
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   public void extendTo(int offsetCount) {
@@ -167,7 +167,7 @@ public final class BatteryClasses {
   public long sumProjectedWatts(PowerProjection projection) {
     long totalWatts = 0;
     for (int i = 0; i < memberCounts.size(); i++) {
-      Storage storage = getClassStorage(i);
+      UsableEnergy storage = getClassStorage(i);
       totalWatts +=
           memberCounts.getInt(i)
               * projection.computeWatts(getClassLimitWatts(i, projection.direction()), storage);
@@ -204,20 +204,20 @@ public final class BatteryClasses {
     return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
   }
 
-  public Storage getStorage(int offset) {
+  public UsableEnergy getStorage(int offset) {
     return getClassStorage(classByOffset.getInt(offset));
   }
 
-  public Storage sumStorage() {
+  public UsableEnergy sumStorage() {
     return totalStorage;
   }
 
-  private Storage getClassStorage(int classIndex) {
+  private UsableEnergy getClassStorage(int classIndex) {
     int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
     long storedJoules = getClassJoules(classIndex, Direction.EXPORT);
     long freeJoules = getClassJoules(classIndex, Direction.IMPORT);
     long levelJoules = capacityWattHours.getInt(classIndex) * 3600L / LEVEL_COUNT;
-    return new Storage(
+    return new UsableEnergy(
         storedJoules,
         freeJoules,
         level == 0 && freeJoules > 0 ? levelJoules : 0,

@@ -14,14 +14,14 @@ import com.rubicell.dispatch.split.Proportions;
  * @param exportLimitWatts the sum of their power limits for export
  * @param importLimitWatts the same for import
  */
-public record Storage(
+public record UsableEnergy(
     long storedJoules,
     long freeJoules,
     long exportThresholdJoules,
     long importThresholdJoules,
     long exportLimitWatts,
     long importLimitWatts) {
-  public static final Storage ZERO = new Storage(0, 0, 0, 0, 0, 0);
+  public static final UsableEnergy ZERO = new UsableEnergy(0, 0, 0, 0, 0, 0);
 
   /**
    * How far each battery of a group has moved from its present charge. The projection assumes that
@@ -29,7 +29,7 @@ public record Storage(
    * capacity. The fractions count units of 2^-62, and at least one is 0.
    */
   public record ChargeShift(long dischargedFraction, long chargedFraction) {
-    public Storage applyTo(Storage present) {
+    public UsableEnergy applyTo(UsableEnergy present) {
       return present.addStored(
           multiplyRounded(present.freeJoules, chargedFraction)
               - multiplyRounded(present.storedJoules, dischargedFraction));
@@ -44,8 +44,8 @@ public record Storage(
     return direction == Direction.EXPORT ? storedJoules : freeJoules;
   }
 
-  public Storage add(Storage other) {
-    return new Storage(
+  public UsableEnergy add(UsableEnergy other) {
+    return new UsableEnergy(
         storedJoules + other.storedJoules,
         freeJoules + other.freeJoules,
         exportThresholdJoules + other.exportThresholdJoules,
@@ -54,8 +54,8 @@ public record Storage(
         importLimitWatts + other.importLimitWatts);
   }
 
-  public Storage subtract(Storage other) {
-    return new Storage(
+  public UsableEnergy subtract(UsableEnergy other) {
+    return new UsableEnergy(
         Math.max(0, storedJoules - other.storedJoules),
         Math.max(0, freeJoules - other.freeJoules),
         exportThresholdJoules - other.exportThresholdJoules,
@@ -65,8 +65,8 @@ public record Storage(
   }
 
   /** Returns this storage after charging {@code joules}, or discharging if they are negative. */
-  public Storage addStored(long joules) {
-    return new Storage(
+  public UsableEnergy addStored(long joules) {
+    return new UsableEnergy(
         storedJoules + joules,
         freeJoules - joules,
         exportThresholdJoules,
@@ -75,8 +75,8 @@ public record Storage(
         importLimitWatts);
   }
 
-  public Storage raiseThresholds(long exportJoules, long importJoules) {
-    return add(new Storage(0, 0, exportJoules, importJoules, 0, 0));
+  public UsableEnergy raiseThresholds(long exportJoules, long importJoules) {
+    return add(new UsableEnergy(0, 0, exportJoules, importJoules, 0, 0));
   }
 
   /** Returns as much of a change of the stored energy as fits. */
@@ -85,7 +85,7 @@ public record Storage(
   }
 
   /** Returns the shift that gives these batteries the stored energy of {@code projected}. */
-  public ChargeShift computeShiftTo(Storage projected) {
+  public ChargeShift computeShiftTo(UsableEnergy projected) {
     long changeJoules = limitChange(projected.storedJoules - storedJoules);
     return new ChargeShift(
         changeJoules < 0 ? Proportions.scaleValue(1L << 62, -changeJoules, storedJoules) : 0,

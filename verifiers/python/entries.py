@@ -36,6 +36,8 @@ class EntryType(IntEnum):
     CANCELLATION = 44
     RULESET_WITHDRAWAL = 50
     RATING_RESTATEMENT = 51
+    BID_OFFER_LADDERS = 54
+    MEASURED_BASELINE = 55
     READING_BATCH = 64
 
 
@@ -49,7 +51,13 @@ REGISTRY_TYPES = {
     EntryType.RATING_RESTATEMENT,
 }
 """A rating change is a registry entry too, once a version 2 ruleset is journaled."""
-MARKET_TYPES = {EntryType.BASELINE, EntryType.BID_OFFER_PRICES, EntryType.SYSTEM_PRICE}
+MARKET_TYPES = {
+    EntryType.BASELINE,
+    EntryType.BID_OFFER_PRICES,
+    EntryType.SYSTEM_PRICE,
+    EntryType.BID_OFFER_LADDERS,
+    EntryType.MEASURED_BASELINE,
+}
 
 
 class Cut(NamedTuple):

@@ -109,6 +109,9 @@ public final class EntryValidator {
       case RulesetEntry proposal -> {
         requireFuturePeriod("effective period", proposal.effectivePeriod(), currentPeriod);
         Ruleset ruleset = Ruleset.parse(proposal.canonicalJson());
+        if (ruleset.hasBaselineRule()) {
+          throw new IllegalArgumentException(ruleset.version() + " cannot be published yet");
+        }
         ruleset.checkPeriodSeconds(settings.periodSeconds());
         if (!Arrays.equals(ruleset.toCanonicalJson(), proposal.canonicalJson())) {
           throw new IllegalArgumentException("the ruleset is not canonical JSON");

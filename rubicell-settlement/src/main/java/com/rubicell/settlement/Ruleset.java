@@ -19,7 +19,7 @@ public sealed interface Ruleset {
 
   int DEFAULT_ATTRIBUTION_GRACE_SECONDS = 30;
 
-  /** Only {@code pay-as-instructed} has a version 3. */
+  /** The version of {@code pay-as-instructed} with which a new cluster starts. */
   int LATEST_ALGORITHM_VERSION = 3;
 
   /** Pays instructed energy and charges for shortfalls. Prices are in 0.00001 GBP per MWh. */
@@ -32,11 +32,16 @@ public sealed interface Ruleset {
       implements Ruleset {
     public static final String NAME = "pay-as-instructed";
 
+    public static final int NEWEST_VERSION = 4;
+
+    /** Bounds the sums that version 4 keeps for each battery. */
+    static final int MAX_WINDOWS_PER_PERIOD = 60;
+
     /** Waives every shortfall, so that an idle fleet is paid in full. */
     public static final int FULL_TOLERANCE_BP = 10_000;
 
     public PayAsInstructed {
-      requireRange("algorithmVersion", algorithmVersion, 1, LATEST_ALGORITHM_VERSION);
+      requireRange("algorithmVersion", algorithmVersion, 1, NEWEST_VERSION);
       requireRange("assessment_window_s", assessmentWindowS, 1, 1800);
       requireRange(
           "tolerance_bp",
@@ -52,9 +57,10 @@ public sealed interface Ruleset {
   record GbBalancing(int algorithmVersion, long provisionalSystemPrice, int attributionGraceS)
       implements Ruleset {
     public static final String NAME = "gb-balancing";
+    public static final int NEWEST_VERSION = 3;
 
     public GbBalancing {
-      requireRange("algorithmVersion", algorithmVersion, 1, 2);
+      requireRange("algorithmVersion", algorithmVersion, 1, NEWEST_VERSION);
       requireRange(
           "provisional_system_price", provisionalSystemPrice, -Money.MAX_PRICE, Money.MAX_PRICE);
       requireRange("attribution_grace_s", attributionGraceS, 0, MAX_ATTRIBUTION_GRACE_SECONDS);
@@ -68,6 +74,42 @@ public sealed interface Ruleset {
   /** Returns whether bookings survive newer instructions, and instructions can be cancelled. */
   default boolean hasSpanRule() {
     return algorithmVersion() >= 2;
+  }
+
+  /**
+   * Returns whether a region's whole output is measured against a journaled baseline. Under this
+   * rule a missing reading has its least favourable value, a reading may exceed the rating by a
+   * meter's step, and an early reading yields to any other.
+   */
+  default boolean hasBaselineRule() {
+    return algorithmVersion() >= (this instanceof PayAsInstructed ? 4 : 3);
+  }
+
+  /**
+   * Returns the newest version of this algorithm. It has the same parameters, except that a value
+   * which that version refuses becomes the nearest one that it accepts.
+   */
+  default Ruleset upgradeToNewestVersion(int periodSeconds) {
+    return switch (this) {
+      case PayAsInstructed ruleset -> {
+        int windowSeconds =
+            Math.max(
+                ruleset.assessmentWindowS(),
+                Math.ceilDiv(periodSeconds, PayAsInstructed.MAX_WINDOWS_PER_PERIOD));
+        while (windowSeconds < periodSeconds && periodSeconds % windowSeconds != 0) {
+          windowSeconds++;
+        }
+        yield new PayAsInstructed(
+            PayAsInstructed.NEWEST_VERSION,
+            windowSeconds,
+            Math.min(ruleset.toleranceBp(), PayAsInstructed.FULL_TOLERANCE_BP - 1),
+            ruleset.nonDeliveryPrice(),
+            attributionGraceS());
+      }
+      case GbBalancing ruleset ->
+          new GbBalancing(
+              GbBalancing.NEWEST_VERSION, ruleset.provisionalSystemPrice(), attributionGraceS());
+    };
   }
 
   /** Returns the name and version of the algorithm. */
@@ -124,8 +166,17 @@ public sealed interface Ruleset {
 
   /** Throws an {@link IllegalArgumentException} if this ruleset cannot settle such periods. */
   default void checkPeriodSeconds(int periodSeconds) {
-    if (this instanceof PayAsInstructed ruleset
-        && periodSeconds % ruleset.assessmentWindowS() != 0) {
+    if (!(this instanceof PayAsInstructed ruleset)) {
+      return;
+    }
+    if (hasBaselineRule()) {
+      requireRange(
+          "assessment_window_s",
+          ruleset.assessmentWindowS(),
+          Math.ceilDiv(periodSeconds, PayAsInstructed.MAX_WINDOWS_PER_PERIOD),
+          periodSeconds);
+    }
+    if (periodSeconds % ruleset.assessmentWindowS() != 0) {
       throw new IllegalArgumentException(
           "assessment_window_s must divide the period of "
               + periodSeconds
@@ -186,11 +237,12 @@ public sealed interface Ruleset {
     checkMembers("a ruleset", document, List.of("algorithm", "parameters"));
     JsonNode parameters = document.path("parameters");
     String algorithm = document.path("algorithm").asText();
-    int algorithmVersion = algorithm.endsWith("/1") ? 1 : algorithm.endsWith("/2") ? 2 : 3;
+    int algorithmVersion = algorithm.isEmpty() ? 0 : algorithm.charAt(algorithm.length() - 1) - '0';
     return switch (algorithm) {
       case PayAsInstructed.NAME + "/1",
           PayAsInstructed.NAME + "/2",
-          PayAsInstructed.NAME + "/3" -> {
+          PayAsInstructed.NAME + "/3",
+          PayAsInstructed.NAME + "/4" -> {
         checkMembers(
             "parameters",
             parameters,
@@ -206,7 +258,7 @@ public sealed interface Ruleset {
             getLong(parameters, "non_delivery_price"),
             getInt(parameters, "attribution_grace_s"));
       }
-      case GbBalancing.NAME + "/1", GbBalancing.NAME + "/2" -> {
+      case GbBalancing.NAME + "/1", GbBalancing.NAME + "/2", GbBalancing.NAME + "/3" -> {
         checkMembers(
             "parameters", parameters, List.of("attribution_grace_s", "provisional_system_price"));
         yield new GbBalancing(
@@ -218,7 +270,7 @@ public sealed interface Ruleset {
           throw new IllegalArgumentException(
               String.format(
                   Locale.ROOT,
-                  "algorithm must be %s/3, %s/2 or an earlier version of either, but was %s",
+                  "algorithm must be %s/4, %s/3 or an earlier version of either, but was %s",
                   PayAsInstructed.NAME,
                   GbBalancing.NAME,
                   document.path("algorithm")));

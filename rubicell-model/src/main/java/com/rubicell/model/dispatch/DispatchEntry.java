@@ -59,7 +59,9 @@ public sealed interface DispatchEntry
         FleetChangeBatching,
         ExclusionById,
         CarriedPrices,
-        SigningKeyRetirement {
+        SigningKeyRetirement,
+        BidOfferLadders,
+        MeasuredBaseline {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

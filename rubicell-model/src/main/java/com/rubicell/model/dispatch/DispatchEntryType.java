@@ -42,6 +42,8 @@ public enum DispatchEntryType {
   RULESET_WITHDRAWAL(50, RulesetWithdrawal.class),
   RATING_RESTATEMENT(51, RatingRestatement.class),
   SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class),
+  BID_OFFER_LADDERS(54, BidOfferLadders.class),
+  MEASURED_BASELINE(55, MeasuredBaseline.class),
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
   TRIMMED_RESPLIT(59, TrimmedResplit.class),
@@ -100,7 +102,8 @@ public enum DispatchEntryType {
       case TRIMMED_RESPLIT -> RESPLIT;
       case SPARSE_DELIVERY -> DELIVERY;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
-      case CARRIED_PRICES -> BID_OFFER_PRICES;
+      case CARRIED_PRICES, BID_OFFER_LADDERS -> BID_OFFER_PRICES;
+      case MEASURED_BASELINE -> BASELINE;
       case FLEET_IMPORT_PART_WITH_RESERVES -> FLEET_IMPORT_PART;
       default -> this;
     };

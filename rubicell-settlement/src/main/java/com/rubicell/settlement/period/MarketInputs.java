@@ -44,6 +44,8 @@ public final class MarketInputs {
   public static boolean includesType(int entryType) {
     return entryType == DispatchEntryType.BASELINE.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
+        || entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
+        || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
         || entryType == DispatchEntryType.SYSTEM_PRICE.getNumber();
   }
 

@@ -34,8 +34,9 @@ includes a settler that has the statement or names it. A statement that only one
 waits up to 500 ms for a named statement, which normally follows within a round trip. No message changed.
 A first version also named a statement whose checkpoint had no quorum, so listings failed while one settler was down and another had diverged.
 
-That knowledge is in memory. If the peer also restarts before the third settler has signed, the statement is omitted until both have computed it. Publishing only after the digest's
-commit would cover most of that, but would stop publication whenever the dispatch journal has no leader.
+That knowledge was at first in memory, so a restart of the peer omitted the statement again. It is now an empty file, synced before the confirmation is sent, which costs one fsync for each
+statement. Publishing only after the digest's commit was rejected: it would stop publication whenever the dispatch journal has no leader. So was counting a restarted settler as unsure until it
+has finished every seal from before its start: one correction that waits for the archive would then fail all listings.
 
 ## Cost
 
@@ -47,5 +48,5 @@ dispatch journal, which needs a leader. With five settlers, the earlier signers 
 `SettlerReadinessTest.doesNotOmitStatementsOnTwoNewHostsWithEmptyArchives`, `SettlerClientTest`, `StatementStoreTest.namesAStatementAsMissingOnceAPeerMayHavePublishedIt`
 and `SignatureExchangeTest.completesOnlyOnceAMajorityHasSeenTheQuorum`.
 
-A later review first ran the new cases of `StatementStoreTest` without their fixes. The one above failed, and its last assertion, after the peer's restart, is expected to fail.
+A later review first ran the new cases of `StatementStoreTest` without their fixes. The one above failed, and its last assertion, after the peer's restart, failed until the file was added.
 `doesNotNameAStatementWhoseCheckpointHasNoQuorum` failed with the first version.

@@ -71,7 +71,7 @@ final class LogRepair {
     }
     scrubbing = scrubIndex <= scrubLastIndex;
     if (scrubbing) {
-      log.readStoredEntries(
+      log.scanEntries(
           scrubIndex,
           scrubLastIndex,
           state.options.batchBytes(),

@@ -33,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -58,14 +59,16 @@ final class StatementStore implements PublishedContent {
   private final StoreSettlement settlement;
   private final ReproducedFiles reproducedFiles;
   private final Set<StatementDigest> missingStatements = ConcurrentHashMap.newKeySet();
-  private final Set<StatementDigest> signedStatements = ConcurrentHashMap.newKeySet();
+  private final SignedStatements signedStatements;
   private final NavigableMap<Long, Digest> journaledHashBySeal = new ConcurrentSkipListMap<>();
   private volatile boolean isCaughtUp;
   private final AtomicLong lastReceivedIndex = new AtomicLong();
   private volatile long commitIndexAtStart = Long.MAX_VALUE;
 
-  StatementStore(Path directory, Catalog catalog, FileCache cache, int replayThreadCount) {
+  StatementStore(Path directory, Catalog catalog, FileCache cache, int replayThreadCount)
+      throws IOException {
     this.directory = directory;
+    this.signedStatements = new SignedStatements(directory);
     this.catalog = catalog;
     this.cache = cache;
     this.replayThreadCount = replayThreadCount;
@@ -122,7 +125,7 @@ final class StatementStore implements PublishedContent {
 
   /** Records a statement that a quorum has signed, which a peer may publish first. */
   void recordSignedStatement(StatementDigest digest) {
-    signedStatements.add(digest);
+    signedStatements.addStatement(digest);
   }
 
   /**
@@ -159,22 +162,28 @@ final class StatementStore implements PublishedContent {
    */
   @Override
   public List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod) {
-    List<StatementDigest> signed = listUnpublished(signedStatements, fromPeriod, toPeriod);
+    // A restore may have annulled the seal of a signed statement, and reused its number.
+    List<StatementDigest> signed =
+        selectPeriods(
+            signedStatements.retainUnfinished(
+                digest ->
+                    isPublished(digest) || digest.sealNumber() < catalog.getFirstUnfinishedSeal()),
+            fromPeriod,
+            toPeriod);
     long deadlineNanos = System.nanoTime() + PUBLICATION_TIMEOUT_NANOS;
     while (!signed.stream().allMatch(this::isPublished) && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(PUBLICATION_POLL_INTERVAL_NANOS);
     }
+    missingStatements.removeIf(this::isPublished);
     return Stream.concat(
             signed.stream().filter(digest -> !isPublished(digest)),
-            listUnpublished(missingStatements, fromPeriod, toPeriod).stream())
+            selectPeriods(missingStatements, fromPeriod, toPeriod).stream())
         .distinct()
         .toList();
   }
 
-  /** Also removes the published statements from {@code digests}. */
-  private List<StatementDigest> listUnpublished(
-      Set<StatementDigest> digests, long fromPeriod, long toPeriod) {
-    digests.removeIf(this::isPublished);
+  private static List<StatementDigest> selectPeriods(
+      Collection<StatementDigest> digests, long fromPeriod, long toPeriod) {
     return digests.stream()
         .filter(digest -> digest.period() >= fromPeriod && digest.period() <= toPeriod)
         .toList();

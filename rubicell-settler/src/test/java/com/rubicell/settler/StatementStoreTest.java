@@ -27,7 +27,6 @@ import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.TestStore;
 import com.rubicell.settler.signing.KeyRing;
 import com.rubicell.settler.signing.SignatureOffer;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.Simulation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -124,10 +123,9 @@ class StatementStoreTest {
 
     StatementStore restartedStore = createEmptyStore(store.getDirectory());
     restartedStore.setCommitIndexAtStart(0);
-    List<StatementDigest> missingStatements = restartedStore.listMissingStatements(5, 5);
-    KnownIssue.expectFailure(
-        "a listing omits an unjournaled statement if its publisher fails and the other signer restarts",
-        () -> assertEquals(1, missingStatements.size()));
+    assertEquals(
+        List.of(new StatementDigest(5, 0, 1, Digest.ZERO)),
+        restartedStore.listMissingStatements(5, 5));
   }
 
   @Test

@@ -14,9 +14,18 @@ public interface RangeReader {
    * Use it only for data that a replica repairs, and never where missing data is discarded.
    */
   static RangeReader createForRepair(Disk disk) {
+    return ignoreErrors(disk::read);
+  }
+
+  /** As {@link #createForRepair}, for the background scan, which must not read a cached copy. */
+  static RangeReader createForScan(Disk disk) {
+    return ignoreErrors(disk::readUncached);
+  }
+
+  private static RangeReader ignoreErrors(RangeReader reader) {
     return (name, offset, length) -> {
       try {
-        return disk.read(name, offset, length);
+        return reader.readRange(name, offset, length);
       } catch (UncheckedIOException e) {
         LoggerFactory.getLogger(RangeReader.class)
             .warn("A read of {} bytes at offset {} failed: {}", length, offset, e.getMessage());

@@ -24,6 +24,7 @@ public final class ReplicaLog {
   private final StorageOptions options;
   private final WriteQueue writeQueue;
   private final SegmentReader reader;
+  private final SegmentReader scanReader;
 
   /** The first index of each segment. */
   private final NavigableSet<Long> segments;
@@ -62,6 +63,7 @@ public final class ReplicaLog {
     this.options = options;
     writeQueue = new WriteQueue(environment, disk, durabilityListener);
     reader = new SegmentReader(RangeReader.createForRepair(disk));
+    scanReader = new SegmentReader(RangeReader.createForScan(disk));
     ReplicaDirectory.LoadedLog loaded = ReplicaDirectory.loadLog(disk, owner, replicaCount);
     segments = loaded.segments();
     tail = loaded.tail();
@@ -283,7 +285,8 @@ public final class ReplicaLog {
     } else if (firstIndex > tail.getBaseIndex()) {
       callback.accept(getCachedEntries(firstIndex, endIndex, maxBytes));
     } else {
-      readStoredEntries(firstIndex, Math.min(endIndex, tail.getBaseIndex()), maxBytes, callback);
+      readStoredEntries(
+          reader, firstIndex, Math.min(endIndex, tail.getBaseIndex()), maxBytes, callback);
     }
   }
 
@@ -296,13 +299,22 @@ public final class ReplicaLog {
    * As {@link #readEntries}, but always from the disk. Both indexes must lie between {@link
    * #getFirstIndex} and {@link #getStoredIndex}.
    */
-  public void readStoredEntries(
+  public void scanEntries(
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    readStoredEntries(scanReader, firstIndex, lastIndex, maxBytes, callback);
+  }
+
+  private void readStoredEntries(
+      SegmentReader source,
+      long firstIndex,
+      long lastIndex,
+      int maxBytes,
+      Consumer<List<Entry>> callback) {
     long segmentIndex = Objects.requireNonNull(segments.floor(firstIndex));
     long segmentEndIndex = ReplicaDirectory.limitToSegment(segments, firstIndex, lastIndex);
     disk.submit(
         Disk.Queue.READ,
-        () -> reader.readEntries(segmentIndex, firstIndex, segmentEndIndex, maxBytes),
+        () -> source.readEntries(segmentIndex, firstIndex, segmentEndIndex, maxBytes),
         result -> {
           // A segment that was deleted during the read is not corrupt.
           result

@@ -11,7 +11,7 @@ import java.util.Optional;
 
 /** Blocking operations on snapshot files. Only the newest snapshot is kept. */
 public final class SnapshotFiles {
-  private static final IndexedFileName FILE_NAME = new IndexedFileName("snapshot-");
+  static final IndexedFileName FILE_NAME = new IndexedFileName("snapshot-");
   private static final String TEMPORARY_FILE = "snapshot.tmp";
   private static final ChecksummedCodec<Snapshot> CODEC = new ChecksummedCodec<>(Snapshot.class);
 

@@ -36,7 +36,9 @@ public final class SnapshotScan {
     if (isFinished) {
       return;
     }
-    byte[] bytes = SnapshotFiles.readChunk(disk, index, offset, maxBytes).bytes();
+    byte[] bytes =
+        RangeReader.createForScan(disk)
+            .readRange(SnapshotFiles.FILE_NAME.formatName(index), offset, maxBytes);
     int start = offset == 0 && bytes.length > Integer.BYTES ? Integer.BYTES : 0;
     if (start > 0) {
       expectedChecksum = ChecksummedCodec.wrapLittleEndian(bytes).getInt();

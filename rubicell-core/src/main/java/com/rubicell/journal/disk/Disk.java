@@ -47,6 +47,11 @@ public interface Disk {
   /** Reads {@code length} bytes; fewer at the end of the file, and none if it does not exist. */
   byte[] read(String name, long offset, int length);
 
+  /** As {@link #read}, but from the medium and not from a cache, so that damage there shows. */
+  default byte[] readUncached(String name, long offset, int length) {
+    return read(name, offset, length);
+  }
+
   /** Writes {@code buffers} consecutively from {@code offset}, creating the file if necessary. */
   void write(String name, long offset, List<byte[]> buffers);
 

@@ -1,6 +1,7 @@
 package com.rubicell.node.storage;
 
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.transport.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -121,6 +122,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     } catch (IOException e) {
       throw createFailure("read", name, e);
     }
+  }
+
+  @Override
+  public byte[] readUncached(String name, long offset, int length) {
+    PageCache.evictRange(directory.resolve(name), offset, length);
+    return read(name, offset, length);
   }
 
   @Override

@@ -18,6 +18,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
+  /** The build directory is on a disk, which the temporary directory need not be. */
+  @Test
+  void readsACachedRangeFromTheDiskAgain() throws IOException {
+    int byteCount = 300_000;
+    try (FileDisk disk = new FileDisk(Path.of("target"), Runnable::run)) {
+      disk.writeDurably("uncached", 0, List.of(new byte[2 * byteCount]));
+      disk.readUncached("uncached", 0, 2 * byteCount);
+
+      long initialBytes = readThreadDiskBytes();
+      assertEquals(byteCount, disk.readUncached("uncached", 1000, byteCount).length);
+      assertTrue(readThreadDiskBytes() >= initialBytes + byteCount);
+      disk.delete("uncached");
+    }
+  }
+
+  private static long readThreadDiskBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/thread-self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes:"))
+        .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+        .sum();
+  }
+
   @Test
   void readsBackBuffersLargerThanOneTransfer(@TempDir Path directory) {
     byte[] largeBuffer = new byte[(3 << 20) + 17];

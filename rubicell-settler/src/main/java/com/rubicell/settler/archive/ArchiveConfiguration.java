@@ -60,8 +60,11 @@ public record ArchiveConfiguration(
       ArchiveMarker.Owner owner,
       EpochLayout layout,
       Supplier<TrustFile> trustFile) {
-    return new TimeoutArchive(
-        new ClusterArchive(createArchive(baseDirectory), owner, layout, trustFile), CALL_TIMEOUT);
+    Archive storage =
+        bucket == null
+            ? new DirectoryArchive(resolveDirectory(baseDirectory), /* bypassesCache= */ true)
+            : createArchive(baseDirectory);
+    return new TimeoutArchive(new ClusterArchive(storage, owner, layout, trustFile), CALL_TIMEOUT);
   }
 
   /** Returns the directory that holds the archive unless a bucket does. */

@@ -1,6 +1,7 @@
 package com.rubicell.settler.archive;
 
 import com.rubicell.model.statement.RelativePaths;
+import com.rubicell.transport.PageCache;
 import com.rubicell.verifier.store.SyncingOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,12 +19,24 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Immutable files in a directory, which several processes may write at once. */
-public record DirectoryArchive(Path rootDirectory) implements Archive {
+/**
+ * Immutable files in a directory, which several processes may write at once.
+ *
+ * @param bypassesCache whether each read comes from the disk, as a check for damage must
+ */
+public record DirectoryArchive(Path rootDirectory, boolean bypassesCache) implements Archive {
+  public DirectoryArchive(Path rootDirectory) {
+    this(rootDirectory, false);
+  }
+
   @Override
   public Optional<InputStream> openFile(String path) throws IOException {
     try {
-      return Optional.of(Files.newInputStream(resolvePath(path)));
+      Path file = resolvePath(path);
+      if (bypassesCache) {
+        PageCache.evictRange(file, 0, Files.size(file));
+      }
+      return Optional.of(Files.newInputStream(file));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }

@@ -25,6 +25,7 @@ interface EventPage {
 interface ClusterStatus extends EventPage {
   time_ms: number;
   has_quorum: boolean;
+  id_conflicts: Outcome[];
   fleet?: { index: number; regions: RegionStatus[] };
   schedule: { booking_count: number; bookings: Booking[] };
   nodes: NodeReport[];
@@ -45,6 +46,7 @@ interface RegionStatus {
   excluded_count: number;
   export_capacity_w: number;
   import_capacity_w: number;
+  instruction_index?: number;
   instructed_w: number;
   shortfall_w: number;
   metered_w: number;
@@ -138,6 +140,8 @@ interface StatementSummary {
   readings_expected: number;
   signers: string[];
   superseded: boolean;
+  /** Whether a seal has made a later revision due. The page adds this member. */
+  awaitsCorrection?: boolean;
 }
 
 interface Statement {

@@ -85,7 +85,7 @@ public final class RenewalServer {
     router.addAnonymous(
         HttpMethod.GET,
         "/.well-known/est/cacerts",
-        routing -> ApiRequest.writeBytes(routing, 200, CONTENT_TYPE, authorities));
+        routing -> sendCertificates(routing, authorities));
     router.addPost(
         REENROLL_PATH,
         Set.of(AccessRole.BATTERY, AccessRole.HUB),
@@ -149,9 +149,15 @@ public final class RenewalServer {
           }
           vertx
               .executeBlocking(() -> renewCertificate(request))
-              .onSuccess(body -> request.sendBytes(200, CONTENT_TYPE, body))
+              .onSuccess(body -> sendCertificates(request.getRouting(), body))
               .onFailure(request.getRouting()::fail);
         });
+  }
+
+  /** RFC 7030 requires the header. RFC 8951 dropped it, but clients still decode by it. */
+  private static void sendCertificates(RoutingContext routing, byte[] base64) {
+    routing.response().putHeader("content-transfer-encoding", "base64");
+    ApiRequest.writeBytes(routing, 200, CONTENT_TYPE, base64);
   }
 
   private byte[] renewCertificate(ApiRequest request) throws IOException {

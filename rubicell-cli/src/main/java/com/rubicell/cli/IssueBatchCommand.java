@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.node.cluster.CertificateInventory;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;

@@ -1,11 +1,13 @@
 package com.rubicell.cli;
 
+import com.rubicell.node.cluster.CertificateInventory;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,9 +15,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +45,9 @@ final class ListCertificatesCommand implements Callable<Integer> {
           "Only those whose expiry is at most this far ahead or past. Exits with 1 if there is one.")
   private @Nullable Integer expiringDays;
 
+  @Option(names = "--all", description = "Also each identity's earlier certificates.")
+  private boolean listsAll;
+
   @Override
   public Integer call() throws IOException {
     if (expiringDays != null && expiringDays < 1) {
@@ -48,10 +55,12 @@ final class ListCertificatesCommand implements Callable<Integer> {
           "--expiring-days must be at least 1, but was " + expiringDays);
     }
     ClusterDirectory directory = cluster.open();
-    Map<Identity, CertificateSummary> newestByIdentity =
-        selectNewest(new CertificateInventory(directory).listCertificates());
+    List<CertificateSummary> issuedCertificates =
+        new CertificateInventory(directory).listCertificates();
+    List<CertificateSummary> renewals = collectRenewals(directory);
+    Map<Identity, CertificateSummary> newestByIdentity = selectNewest(issuedCertificates);
     // A renewal has the time of issue of the certificate that it replaces, and may expire earlier.
-    selectNewest(collectRenewals(directory))
+    selectNewest(renewals)
         .forEach(
             (identity, renewal) ->
                 newestByIdentity.merge(
@@ -62,8 +71,14 @@ final class ListCertificatesCommand implements Callable<Integer> {
     long nowSecond = Instant.now().getEpochSecond();
     long windowSeconds =
         expiringDays == null ? Long.MAX_VALUE : Duration.ofDays(expiringDays).toSeconds();
+    var certificateBySerialNumber = new TreeMap<BigInteger, CertificateSummary>();
+    (listsAll
+            ? Stream.concat(issuedCertificates.stream(), renewals.stream())
+            : newestByIdentity.values().stream())
+        .forEach(
+            certificate -> certificateBySerialNumber.put(certificate.serialNumber(), certificate));
     List<CertificateSummary> selected =
-        newestByIdentity.values().stream()
+        certificateBySerialNumber.values().stream()
             .filter(certificate -> role == null || certificate.identity().role() == role)
             .filter(
                 certificate -> Math.abs(certificate.expirySecond() - nowSecond) <= windowSeconds)

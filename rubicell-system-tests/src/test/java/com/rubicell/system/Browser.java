@@ -84,7 +84,12 @@ final class Browser implements AutoCloseable {
   String fetchProblem(String path, Map<String, ?> options) {
     return String.valueOf(
         driver.executeScript(
-            "return fetch(...arguments).then(async r => `${r.status} ${(await r.json()).reason}`)",
+            """
+            const [path, options] = arguments;
+            const headers = {'x-rubicell-key': localStorage['x-rubicell-key'], ...options.headers};
+            const response = await fetch(path, {...options, headers});
+            return `${response.status} ${(await response.json()).reason}`;
+            """,
             path,
             options));
   }

@@ -132,6 +132,10 @@ expired,north,5000,5000,10000
             hub,
             "curl -sSf --cacert ca.pem $EST/cacerts | base64 -d | openssl pkcs7 -inform DER -print_certs > all.pem; openssl verify -CAfile all.pem certificate.pem")
         .requireSuccess();
+    runScript(
+            hub,
+            "curl -sSfi --cacert ca.pem $EST/cacerts | grep -i '^content-transfer-encoding: base64'")
+        .requireSuccess();
     assertFails(renewCertificate(hub, "/OU=operator/CN=depot"), "the subject must be");
     for (String body : List.of("''", "AAAA", "%%")) {
       assertFails(runScript(hub, CURL + "$EST/simplereenroll -d " + body), "\"status\":400");

@@ -109,7 +109,7 @@ final class ConsoleAccuracyTest {
   @Test
   void showsTheIdentityThatAnotherTabLoggedInAs() throws Exception {
     browser.driver.executeScript(
-        "return fetch('/login', {method: 'POST', headers: {'x-rubicell-console': '1', 'x-rubicell-login': arguments[0]}}).then(r => r.ok)",
+        "return import('/api.js').then(api => api.logIn(arguments[0]))",
         createLoginLink("colleague").replaceFirst(".*#login=", ""));
     browser.waitForText("#identity", "operator:colleague");
   }
@@ -248,7 +248,7 @@ final class ConsoleAccuracyTest {
         browser.driver.executeScript(
             """
             const {renderRegions} = await import('/regions.js');
-            const [region] = (await (await fetch('/overview')).json()).status.fleet.regions;
+            const [region] = (await (await import('/api.js')).fetchJson('/overview')).status.fleet.regions;
             const render = (...ids) => renderRegions(ids.map(id => ({...region, region_id: id})));
             render('north');
             document.querySelector('#regions td button').focus();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
 /**
  * Reads whole days of 30-minute periods, which a cluster settles after an outage over a weekend.
@@ -71,6 +72,8 @@ final class ConsoleCalendarTest {
       assertEquals(browser.findElement(cell), browser.driver.switchTo().activeElement());
       assertEquals(0L, browser.driver.executeScript("return scrollY"));
       browser.saveScreenshot("clock-change");
+      browser.findElement(cell).sendKeys(Keys.TAB);
+      assertEquals("Revision", browser.driver.switchTo().activeElement().getAccessibleName());
 
       browser.clickText("settlement", "Earlier");
       browser.waitForText("#day-metrics", "Published periods\\s+48\\s+of 48 ");

@@ -90,7 +90,7 @@ final class ConsoleLabelsTest {
     assertCeaseIsNotGreenAfter("regionChanges = {offline_count: 0}");
 
     browser.driver.executeScript("setInterval(() => clockMillis += 20_000, 100)");
-    browser.waitForText("dialog .success", "2 of 4 setpoints.*all batteries have stopped");
+    browser.waitForText("dialog .success", "2 of 4 setpoints.*Every lease has ended");
   }
 
   @Test
@@ -217,7 +217,7 @@ final class ConsoleLabelsTest {
             """
             const lost = {index: 360, time: '2020-01-01T00:00:00Z'};
             const next = {index: 48, time: '2020-01-01T00:00:00.500Z'};
-            return import('/instructions.js').then(({retainEvents}) =>
+            return import('/event-history.js').then(({retainEvents}) =>
               retainEvents(retainEvents([lost], [next]), [next]).map(event => event.index));
             """));
   }

@@ -116,7 +116,7 @@ final class ConsoleTest {
       browser.clickText("regions", "south");
       browser.clickText("control-room", "Cease south");
       browser.submitCease();
-      browser.waitForText("dialog .error", "Accepted.* 0 of 1 batteries are known to have stopped");
+      browser.waitForText("dialog .error", "Accepted.* 0 of 1 batteries have confirmed the stop");
       browser.waitForText("#notices", "cease-\\S+ ended without reaching any battery");
       browser.waitForText("#instructions", "cease-\\S+ south.* never sent");
       browser.saveScreenshot("no-gateway");
@@ -170,7 +170,7 @@ final class ConsoleTest {
               Objects.equals(
                   true,
                   browser.driver.executeScript(
-                      "return fetch('/overview').then(r => r.json()).then(o => o.now_ms - o.journal_time_ms > 9000)")));
+                      "return import('/api.js').then(api => api.fetchJson('/overview')).then(o => o.now_ms - o.journal_time_ms > 9000)")));
       browser.driver.navigate().refresh();
       browser.waitForText("#sample-time", "Updated");
       browser.clickText("control-room", "Cease fleet");

@@ -84,7 +84,7 @@ final class SettlingCluster implements AutoCloseable {
   }
 
   /** Enrols and simulates the batteries of these rows of a workload's {@code fleet.csv}. */
-  void startFleet(String fleetRows) throws IOException, InterruptedException {
+  void startFleet(String fleetRows, String... options) throws IOException, InterruptedException {
     batteryCount = fleetRows.lines().count();
     Path workload = Files.createDirectories(directory.resolve("workload"));
     Files.writeString(
@@ -97,17 +97,20 @@ final class SettlingCluster implements AutoCloseable {
         "offset_ms,instruction_id,region_ids,power_w,duration_s,price_per_mwh\n900000,last,north,0,1,0\n");
     TestCluster.runCommand(cluster, "fleet", "import", workload.resolve("fleet.csv"))
         .requireSuccess();
+    ProcessBuilder process =
+        CommandResult.createRubicellProcess(
+            "simulate",
+            "fleet",
+            "--workload",
+            workload,
+            "--history",
+            directory.resolve("history"),
+            "--cluster",
+            cluster.getDirectory().root());
+    process.command().addAll(List.of(options));
     fleet =
         Optional.of(
-            CommandResult.createRubicellProcess(
-                    "simulate",
-                    "fleet",
-                    "--workload",
-                    workload,
-                    "--history",
-                    directory.resolve("history"),
-                    "--cluster",
-                    cluster.getDirectory().root())
+            process
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("fleet.log").toFile())
                 .start());

@@ -20,6 +20,8 @@ final class ConsoleAssets {
           "icon.svg",
           "api.js",
           "cease.js",
+          "cease-progress.js",
+          "event-history.js",
           "cluster.js",
           "control-room.js",
           "correction.js",

@@ -18,7 +18,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Objects;
 
-/** Turns a client certificate into a login link, and the link into a session cookie. */
+/**
+ * Turns a client certificate into a login link, and the link into a session. Half of its token is a
+ * cookie, which no script can read. The other half is a key that the page stores, because a browser
+ * sends the cookie to every port of the host.
+ */
 public final class ConsoleLogin {
   public static final String LINK_PATH = "/v1/console-links";
 
@@ -29,6 +33,9 @@ public final class ConsoleLogin {
   private static final String CSRF_HEADER = "x-rubicell-console";
 
   private static final String LINK_HEADER = "x-rubicell-login";
+
+  /** A header, or for a download link a query parameter. */
+  private static final String KEY_NAME = "x-rubicell-key";
 
   /** The identity that the page shows. A login in another tab replaces the cookie. */
   private static final String IDENTITY_HEADER = "x-rubicell-identity";
@@ -100,6 +107,7 @@ public final class ConsoleLogin {
         sessions
             .findPrincipal(getSessionToken(routing))
             .orElseThrow(() -> createLoginRequired("the session is missing, expired or revoked"));
+    routing.queryParams().remove(KEY_NAME);
     ApiRequest.setCertificate(routing, principal);
     Identity identity = principal.identity();
     String shownIdentity =
@@ -117,7 +125,9 @@ public final class ConsoleLogin {
         sessions
             .startSession(Objects.requireNonNullElse(routing.request().getHeader(LINK_HEADER), ""))
             .orElseThrow(() -> createLoginRequired("the login link is unknown, used or expired"));
-    sendCookie(routing, sessionToken, ConsoleSessions.SESSION_LIFETIME);
+    int cookieLength = sessionToken.length() / 2;
+    routing.response().putHeader(KEY_NAME, sessionToken.substring(cookieLength));
+    sendCookie(routing, sessionToken.substring(0, cookieLength), ConsoleSessions.SESSION_LIFETIME);
   }
 
   private CertificateSummary getPrincipal(ApiRequest request) {
@@ -131,7 +141,11 @@ public final class ConsoleLogin {
 
   private String getSessionToken(RoutingContext routing) {
     Cookie cookie = routing.request().getCookie(cookieName);
-    return cookie == null ? "" : cookie.getValue();
+    String key =
+        Objects.requireNonNullElseGet(
+            routing.request().getHeader(KEY_NAME),
+            () -> String.join("", routing.queryParam(KEY_NAME)));
+    return cookie == null ? "" : cookie.getValue() + key;
   }
 
   private void sendCookie(RoutingContext routing, String value, Duration lifetime) {

@@ -1,5 +1,7 @@
 package com.rubicell.api.console;
 
+import com.rubicell.api.route.RecentIdConflicts;
+import com.rubicell.api.route.RecentIdConflicts.Conflict;
 import com.rubicell.configuration.Topology;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply.Events;
@@ -12,6 +14,7 @@ import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.Since;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.StatusMessages.StatusProbe;
 import com.rubicell.transport.StatusMessages.StatusReport;
@@ -48,7 +51,7 @@ public final class ConsoleMonitor {
   /** With two days of half-hour bookings, these take under 2% of the leader's time for queries. */
   private static final int SCHEDULES_PER_TICK = 8;
 
-  /** Asks an api node for its {@link LatencyReport}. */
+  /** Asks an api node for its {@link LatencyReport} and {@link ConflictReport}. */
   @MessageId(50)
   public record LatencyProbe() implements Message {}
 
@@ -59,6 +62,10 @@ public final class ConsoleMonitor {
    */
   @MessageId(51)
   public record LatencyReport(long[] boundsMillis, long[] cumulativeCounts) implements Message {}
+
+  @Since(6)
+  @MessageId(580)
+  public record ConflictReport(List<Conflict> conflicts) implements Message {}
 
   /**
    * What this node knew at {@code timeMillis}. {@code fleet} and {@code events} are absent without
@@ -72,12 +79,21 @@ public final class ConsoleMonitor {
       Map<String, RegionSchedule> schedules,
       Topology topology,
       Map<NodeId, Optional<StatusReport>> nodes,
-      Map<NodeId, LatencyReport> latencies) {
+      Map<NodeId, LatencyReport> latencies,
+      List<Conflict> idConflicts) {
 
     /** Drops the parts that are shown only for the latest sample. */
     Sample removeDetails() {
       return new Sample(
-          timeMillis, hasQuorum, fleet, Optional.empty(), Map.of(), topology, Map.of(), latencies);
+          timeMillis,
+          hasQuorum,
+          fleet,
+          Optional.empty(),
+          Map.of(),
+          topology,
+          Map.of(),
+          latencies,
+          List.of());
     }
   }
 
@@ -87,6 +103,8 @@ public final class ConsoleMonitor {
   private final Environment environment;
   private final DispatchClient client;
   private final Timer acknowledgementTimer;
+  private final RecentIdConflicts idConflicts;
+  private final Map<NodeId, ConflictReport> conflictReports = new TreeMap<>();
   private final ArrayDeque<Sample> history = new ArrayDeque<>();
   private final Map<NodeId, ReceivedReport> reports = new TreeMap<>();
   private final Map<NodeId, LatencyReport> latencies = new TreeMap<>();
@@ -99,7 +117,12 @@ public final class ConsoleMonitor {
   private volatile long journalOffsetMillis;
   private volatile List<Sample> publishedSamples = List.of();
 
-  ConsoleMonitor(NodeContext node, DispatchClient client, Timer acknowledgementTimer) {
+  ConsoleMonitor(
+      NodeContext node,
+      DispatchClient client,
+      Timer acknowledgementTimer,
+      RecentIdConflicts idConflicts) {
+    this.idConflicts = idConflicts;
     this.node = node;
     this.environment = node.getEnvironment();
     this.client = client;
@@ -109,7 +132,11 @@ public final class ConsoleMonitor {
     environment.registerHandler(
         LatencyProbe.class,
         Set.of(NodeRole.API),
-        (source, _) -> environment.send(source, createLatencyReport()));
+        (source, _) -> {
+          environment.send(source, createLatencyReport());
+          environment.send(source, new ConflictReport(idConflicts.listConflicts()));
+        });
+    environment.registerHandler(ConflictReport.class, Set.of(NodeRole.API), conflictReports::put);
     environment.scheduleRepeating(TICK_NANOS, this::handleTick);
   }
 
@@ -174,6 +201,7 @@ public final class ConsoleMonitor {
       if (peer.equals(node.getNodeId())) {
         addReport(peer, StatusReport.fromStatus(node.getStatus()));
         latencies.put(peer, createLatencyReport());
+        conflictReports.put(peer, new ConflictReport(idConflicts.listConflicts()));
         continue;
       }
       environment.send(peer, new StatusProbe());
@@ -225,7 +253,10 @@ public final class ConsoleMonitor {
             hasQuorum ? new TreeMap<>(schedules) : Map.of(),
             node.getConfiguration().getTopology(),
             nodes,
-            Map.copyOf(latencies)));
+            Map.copyOf(latencies),
+            conflictReports.values().stream()
+                .flatMap(report -> report.conflicts().stream())
+                .toList()));
     publishedSamples = List.copyOf(history);
   }
 

@@ -7,11 +7,13 @@ import com.rubicell.api.console.ConsoleMonitor.LatencyReport;
 import com.rubicell.api.console.ConsoleMonitor.Sample;
 import com.rubicell.api.route.FleetRoutes;
 import com.rubicell.api.route.OutcomeFormatter;
+import com.rubicell.api.route.RecentIdConflicts;
 import com.rubicell.api.route.ScheduleFormatter;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.Events;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
+import com.rubicell.model.dispatch.RefusalReason;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +44,17 @@ final class ConsoleOverview {
     status.putArray("outcomes");
     status.putArray("notices");
     latest.events().ifPresent(reply -> status.setAll(formatEvents(reply)));
+    ArrayNode idConflicts = status.putArray("id_conflicts");
+    for (RecentIdConflicts.Conflict conflict : latest.idConflicts()) {
+      idConflicts
+          .addObject()
+          .put("index", conflict.entryIndex())
+          .put("time", Instant.ofEpochMilli(conflict.timeMillis()).toString())
+          .put("instruction_id", conflict.instructionId())
+          .put("outcome", "refused")
+          .put("reason", RefusalReason.ID_CONFLICT.getLabel())
+          .put("detail", conflict.caller() + " used this id again with other content");
+    }
     status.set("schedule", ConsoleSchedule.formatBookings(latest.schedules(), regionId));
     ArrayNode nodes = status.putArray("nodes");
     latest

@@ -14,13 +14,18 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.security.AccessRole;
+import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -35,6 +40,7 @@ import java.util.Set;
  */
 public final class ConsoleServer {
   private static final int MAX_CONNECTIONS = 1024;
+  private static final int MAX_EVENT_COUNT = DispatchRequest.ListEvents.MAX_LIMIT;
   private static final int MAX_CEASE_BYTES = 64 << 10;
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(
@@ -88,7 +94,9 @@ public final class ConsoleServer {
               limits.checkRequestRate(caller, routing, endpoint);
               return caller;
             });
-    var monitor = new ConsoleMonitor(node, client, instructions.getAcknowledgementTimer());
+    var monitor =
+        new ConsoleMonitor(
+            node, client, instructions.getAcknowledgementTimer(), instructions.getIdConflicts());
     var explanations = new ConsoleExplanations(node, statements, verifierCommand);
     ConsoleAssets.register(router);
     login.registerSessionRoutes(router);
@@ -112,14 +120,14 @@ public final class ConsoleServer {
     var access = new DispatchAccess(node.getEnvironment(), client);
     new RulesetRoutes(access, node.getSettings().periodSeconds()).registerListing(router);
     router.addGet(
-        "/events?after",
+        "/events?after&limit",
         ApiRouter.READERS,
         request ->
             access.sendQuery(
                 request,
                 new DispatchRequest.ListEvents(
                     Optional.of(request.getLongParameter("after", 0, 0, Long.MAX_VALUE)),
-                    DispatchRequest.ListEvents.MAX_LIMIT),
+                    (int) request.getLongParameter("limit", MAX_EVENT_COUNT, 1, MAX_EVENT_COUNT)),
                 DispatchReply.Events.class,
                 ConsoleOverview::formatEvents));
     router.addGet("/day?date", ApiRouter.READERS, this::sendDay);
@@ -137,12 +145,24 @@ public final class ConsoleServer {
         node,
         vertx,
         node.getConsoleAddress(),
-        credentials -> HttpListeners.createOptions(credentials, ClientAuth.NONE),
+        this::createOptions,
         this::addConnection,
         request -> {
           request.response().headers().addAll(SECURITY_HEADERS);
           router.getRouter().handle(request);
         });
+  }
+
+  /** With its own certificate, a browser need not trust the cluster's authority for every site. */
+  private HttpServerOptions createOptions(Optional<Credentials> credentials) {
+    HttpServerOptions options = HttpListeners.createOptions(credentials, ClientAuth.NONE);
+    Path directory = node.getNodeDirectory().resolve("console");
+    return credentials.isEmpty() || Files.notExists(directory)
+        ? options
+        : options.setKeyCertOptions(
+            new PemKeyCertOptions()
+                .setCertPath(directory.resolve(Credentials.CERTIFICATE_FILE).toString())
+                .setKeyPath(directory.resolve(Credentials.KEY_FILE).toString()));
   }
 
   private void addConnection(HttpConnection connection) {

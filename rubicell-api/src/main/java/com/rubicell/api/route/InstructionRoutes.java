@@ -76,6 +76,7 @@ public final class InstructionRoutes {
   private final MeterRegistry meterRegistry;
   private final FeedPositions positions;
   private final Timer acknowledgementTimer;
+  private final RecentIdConflicts idConflicts = new RecentIdConflicts();
   private final Map<Identity, Integer> feedRequestCounts = new HashMap<>();
 
   /** Must be called on the node thread. */
@@ -142,6 +143,10 @@ public final class InstructionRoutes {
 
   public void registerSubmission(ApiRouter router) {
     router.addPost(SUBMISSION_PATH, OPERATORS, MAX_BODY_BYTES, this::handleSubmission);
+  }
+
+  public RecentIdConflicts getIdConflicts() {
+    return idConflicts;
   }
 
   public Timer getAcknowledgementTimer() {
@@ -265,6 +270,15 @@ public final class InstructionRoutes {
       environment.execute(
           () ->
               refusalListener.recordRefusal(instructionId, request.getCaller(), refused.reason()));
+    }
+    if (outcome instanceof DispatchReply.Refused refused
+        && refused.reason() == RefusalReason.ID_CONFLICT) {
+      idConflicts.addConflict(
+          new RecentIdConflicts.Conflict(
+              environment.getWallClockMillis(),
+              instructionId,
+              refused.index(),
+              request.getCaller().toString()));
     }
     ObjectNode answer =
         outcome instanceof DispatchReply.Revoked

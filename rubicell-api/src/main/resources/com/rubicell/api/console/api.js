@@ -10,6 +10,23 @@ export function setShownIdentity(identity) {
   shownIdentity = identity;
 }
 
+/** The half of the session's token that, unlike the cookie, no other port of this host can get. */
+const KEY_NAME = "x-rubicell-key";
+
+/** @param {string} linkToken */
+export async function logIn(linkToken) {
+  const response = await sendRequest("/login", {
+    method: "POST",
+    headers: { "x-rubicell-login": linkToken },
+  });
+  localStorage.setItem(KEY_NAME, response.headers.get(KEY_NAME) ?? "");
+}
+
+/** A link cannot send a header. @param {string} path without a query */
+export function createDownloadUrl(path) {
+  return `${path}?${KEY_NAME}=${localStorage.getItem(KEY_NAME)}`;
+}
+
 /** An RFC 9457 problem. */
 export class ApiError extends Error {
   /** @param {{reason: string, detail: string, final?: boolean}} problem */
@@ -29,6 +46,7 @@ export async function sendRequest(path, options = {}) {
   const headers = {
     "x-rubicell-console": "1",
     "x-rubicell-identity": shownIdentity,
+    [KEY_NAME]: localStorage.getItem(KEY_NAME) ?? "",
     ...options.headers,
   };
   const response = await fetch(path, { ...options, headers });

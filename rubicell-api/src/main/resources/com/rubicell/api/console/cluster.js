@@ -8,7 +8,7 @@ import {
   getElement,
   updateChildren,
 } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatIds } from "./format.js";
 
 /** @param {ClusterStatus} status */
 export function renderNodes(status) {
@@ -33,6 +33,17 @@ export function renderNodes(status) {
       createElement("p", { className: "warning" }, text),
     ),
   );
+}
+
+/** @param {NodeReport[]} reports */
+export function listShardAlarms(reports) {
+  const replicas = reports.filter(({ node }) => node.startsWith("metering"));
+  const shards = [...Map.groupBy(replicas, ({ node }) => node.split("-")[1])]
+    .filter(([, members]) => 2 * members.filter(({ ready }) => ready).length <= members.length)
+    .map(([shard]) => shard);
+  return shards.length > 0
+    ? [`Metering shard ${formatIds(shards)} has no quorum, so its readings are not journaled.`]
+    : [];
 }
 
 /** @param {NodeReport[]} reports */

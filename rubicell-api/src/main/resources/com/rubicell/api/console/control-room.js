@@ -1,21 +1,16 @@
 import { Poller, fetchJson } from "./api.js";
 import { CeaseDialog } from "./cease.js";
-import { createLatencyMetric, renderLatency, renderNodes } from "./cluster.js";
+import { createLatencyMetric, listShardAlarms, renderLatency, renderNodes } from "./cluster.js";
 import { getElement, getTypedElement, showAlarms, updateChildren } from "./dom.js";
+import { hasEventGaps, updateEventHistory } from "./event-history.js";
 import { formatIds, formatTime } from "./format.js";
-import {
-  formatReference,
-  refreshOutcomes,
-  stopWatchingRefusals,
-  updateInstructionFilters,
-} from "./instructions.js";
+import { formatReference, refreshOutcomes, updateInstructionFilters } from "./instructions.js";
 import { createPowerChart } from "./power-chart.js";
 import { createRegionMetrics, isSilent, renderRegions } from "./regions.js";
 import { getParameter, setParameters } from "./route.js";
 import { renderSchedule } from "./schedule.js";
 
 const MAX_SAMPLE_AGE_MILLIS = 5000;
-const MAX_GAP_FETCH_MILLIS = 1000;
 const NATURAL_ORDER = new Intl.Collator("en-GB", { numeric: true });
 
 const scopeSelect = getTypedElement("scope", HTMLSelectElement);
@@ -23,12 +18,6 @@ const chart = createPowerChart(getElement("power-chart"));
 
 /** Journal time, by which a cease is dated, minus this browser's clock. */
 let clockOffsetMillis = 0;
-
-/** @type {number | undefined} */
-let lastEventIndex;
-
-/** @type {{afterIndex: number, beforeIndex: number}[]} The events that are still to be fetched. */
-let eventGaps = [];
 
 /** @type {string[]} Regions are never removed, so these outlast a loss of quorum. */
 let regionIds = [];
@@ -61,7 +50,6 @@ export const controlRoomView = {
   stopPolling() {
     poller.stopPolling();
     getElement("live-data").classList.add("stale");
-    stopWatchingRefusals();
   },
 };
 
@@ -115,7 +103,7 @@ async function refreshOverview(signal) {
   } else {
     showAlarms(listAlarms(status, regionId), [
       ...listBookingWarnings(status.schedule.bookings),
-      ...(eventGaps.length > 0 ? ["Earlier notices and refusals are still loading."] : []),
+      ...(hasEventGaps() ? ["Earlier notices and refusals are still loading."] : []),
     ]);
   }
   renderedRegionId = regionId;
@@ -128,42 +116,15 @@ async function refreshOverview(signal) {
   );
   renderNodes(status);
   renderLatency(status.latency);
-  const missed = await fetchMissedEvents(status, signal);
-  renderSchedule({ ...status, notices: status.notices.concat(missed.notices) });
-  await refreshOutcomes(status.outcomes.concat(missed.outcomes), journalMillis, signal);
-}
-
-/**
- * Returns events from between the samples. Those that take too long follow with later calls.
- * @param {EventPage} sample
- * @param {AbortSignal} signal
- * @returns {Promise<EventPage>}
- */
-async function fetchMissedEvents({ event_range: range }, signal) {
-  const gaps = [...eventGaps];
-  if (range && lastEventIndex !== undefined && lastEventIndex < range[0]) {
-    gaps.push({ afterIndex: lastEventIndex, beforeIndex: range[0] });
-  }
-  /** @type {EventPage} */
-  const missed = { outcomes: [], notices: [] };
-  const deadlineMillis = performance.now() + MAX_GAP_FETCH_MILLIS;
-  while (gaps.length > 0 && performance.now() < deadlineMillis) {
-    const [{ afterIndex, beforeIndex }] = gaps.splice(-1);
-    /** @type {EventPage} */
-    const page = await fetchJson(`/events?after=${afterIndex}`, signal);
-    if (afterIndex < (page.expired_index ?? 0)) {
-      stopWatchingRefusals();
-    }
-    missed.outcomes.unshift(...page.outcomes.filter(({ index }) => index < beforeIndex));
-    missed.notices.unshift(...page.notices.filter(({ index }) => index < beforeIndex));
-    const pageEndIndex = page.event_range?.[1] ?? 0;
-    if (pageEndIndex > afterIndex && pageEndIndex < beforeIndex) {
-      gaps.push({ afterIndex: pageEndIndex, beforeIndex });
-    }
-  }
-  eventGaps = gaps;
-  lastEventIndex = range?.[1] ?? lastEventIndex;
-  return missed;
+  const history = await updateEventHistory(status, journalMillis, signal);
+  renderSchedule({ ...status, notices: history.notices });
+  await refreshOutcomes(
+    status.outcomes,
+    history,
+    regions.find((region) => region.region_id === regionId),
+    journalMillis,
+    signal,
+  );
 }
 
 /** @param {RegionStatus[]} regions @param {LatencyBucket[]} latency */
@@ -175,14 +136,14 @@ function renderMetrics(regions, latency) {
 }
 
 /** @param {ClusterStatus} status @param {string} regionId */
-function listAlarms({ has_quorum: hasQuorum, fleet }, regionId) {
+function listAlarms({ has_quorum: hasQuorum, fleet, nodes }, regionId) {
   if (!hasQuorum) {
     return ["No quorum: this api node reaches no dispatch leader, and refuses instructions."];
   }
   if (fleet === undefined) {
     return ["The dispatch leader has not reported the fleet's state."];
   }
-  const alarms = [];
+  const alarms = listShardAlarms(nodes);
   const silentIds = fleet.regions.filter(isSilent).map((region) => region.region_id);
   if (silentIds.length > 0) {
     const scope = fleet.regions.some((region) => region.reporting_count > 0)

@@ -2,7 +2,7 @@
 
 import { describeError, fetchJson } from "./api.js";
 import { createCsvColumns, fetchLines, parseCsv } from "./csv.js";
-import { createElement, createSpan } from "./dom.js";
+import { createElement, createLinkButton, createSpan } from "./dom.js";
 import { createPathLink } from "./drill-down.js";
 import { formatCount, formatDifference, formatEnergy, formatMoney, formatPrice } from "./format.js";
 import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
@@ -42,14 +42,19 @@ export function renderCorrection(statement, signal) {
     PAGE_SIZE,
     [{ ...correction, region_id: "All regions" }, ...correction.regions],
   );
-  const causes = createElement("div", { id: "correction-cause" }, "Finding the cause…");
-  renderCauses(statement, Number(correction.readings_counted), signal).then(
-    (children) => causes.replaceChildren(...children),
-    (error) =>
-      causes.replaceChildren(
-        createSpan("error", `The cause is not known: ${describeError(error)}.`),
-      ),
-  );
+  const causes = createElement("div", { id: "correction-cause" });
+  const loadCauses = () => {
+    causes.replaceChildren("Finding the cause…");
+    renderCauses(statement, Number(correction.readings_counted), signal).then(
+      (children) => causes.replaceChildren(...children),
+      (error) =>
+        causes.replaceChildren(
+          createSpan("error", `The cause is not known: ${describeError(error)}. `),
+          createLinkButton("Retry", loadCauses),
+        ),
+    );
+  };
+  loadCauses();
   return [
     createElement("h2", {}, `Difference from revision ${revision - 1}`),
     table.element,

@@ -20,16 +20,19 @@ let polledDay;
  * @returns {Promise<StatementSummary[]>}
  */
 export async function fetchSummaries(firstPeriod, lastPeriod, signal) {
-  /** @type {{statements: StatementSummary[], truncated: boolean}} */
-  const { statements, truncated } = await fetchJson(
-    `/v1/statements?from=${firstPeriod}&to=${lastPeriod}`,
-    signal,
-  );
-  return truncated
-    ? statements.concat(
-        await fetchSummaries(statements[statements.length - 1].period + 1, lastPeriod, signal),
+  /** @type {{statements: StatementSummary[], truncated: boolean, pending_periods: number[]}} */
+  const page = await fetchJson(`/v1/statements?from=${firstPeriod}&to=${lastPeriod}`, signal);
+  const pendingPeriods = new Set(page.pending_periods);
+  /** @type {StatementSummary[]} */
+  const summaries = page.statements.map((summary) => ({
+    ...summary,
+    awaitsCorrection: pendingPeriods.has(summary.period),
+  }));
+  return page.truncated
+    ? summaries.concat(
+        await fetchSummaries(summaries[summaries.length - 1].period + 1, lastPeriod, signal),
       )
-    : statements;
+    : summaries;
 }
 
 /** Keeps the totals current for a day that has more periods than the grid. @param {string} date */
@@ -79,15 +82,17 @@ export function renderDayTotals(day, summaries) {
   const missingCount = endedCount - latest.length;
   const provisionalCount = latest.filter(isProvisional).length;
   const uncheckedCount = latest.filter((summary) => isProvisional(summary) === undefined).length;
+  const pendingCount = latest.filter((summary) => summary.awaitsCorrection).length;
   updateChildren(container, [
     createMetric(
       "Net amount of the day",
       formatMoney(latest.reduce((sum, summary) => sum + BigInt(summary.net_pence), 0n)),
       `${day.date} · latest revisions at ${formatTime(day.now_ms)}` +
         describePeriods("without", missingCount, "ended period") +
+        describePeriods("corrections pending in", pendingCount, "period") +
         describePeriods("provisional in", provisionalCount, "period") +
         describePeriods("possibly provisional in", uncheckedCount, "unchecked period"),
-      missingCount > 0 || provisionalCount + uncheckedCount > 0 ? "warning" : "",
+      missingCount > 0 || pendingCount + provisionalCount + uncheckedCount > 0 ? "warning" : "",
     ),
     createMetric(
       "Published periods",

@@ -1,5 +1,7 @@
 /** Element constructors. Strings become text nodes, so no data is ever parsed as HTML. */
 
+import { createDownloadUrl } from "./api.js";
+
 /** @typedef {Node | string} Content */
 
 const FOCUSABLE_SELECTOR = "a, button, input, select";
@@ -47,8 +49,9 @@ export function createLinkButton(text, onclick) {
   return createElement("button", { className: "link", onclick }, text);
 }
 
-/** @param {string} text @param {string} href @param {string} fileName */
-export function createDownloadLink(text, href, fileName) {
+/** @param {string} text @param {string} path @param {string} fileName */
+export function createDownloadLink(text, path, fileName) {
+  const href = createDownloadUrl(path);
   return createElement("a", { className: "button", href, download: fileName }, text);
 }
 

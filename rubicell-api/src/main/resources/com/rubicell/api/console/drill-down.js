@@ -4,7 +4,7 @@ import { describeError } from "./api.js";
 import { createCsvColumns, downloadCsv, fetchLines, parseCsv } from "./csv.js";
 import { createElement, createLinkButton, createSpan, getElement } from "./dom.js";
 import { formatCompleteness, formatEnergy, formatMoney, formatPrice } from "./format.js";
-import { setParameters } from "./route.js";
+import { getIntegerParameter, getParameter, replaceParameters, setParameters } from "./route.js";
 import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
 
 /** @import { Column } from "./table.js" */
@@ -33,6 +33,9 @@ import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
  */
 
 const PAGE_SIZE = 15;
+
+/** Resets the URL's parameters that belong to one table. */
+export const NO_TABLE_STATE = { filter: "", sort: "", page: "" };
 
 const LINE_LABELS = {
   instruction: "Instruction",
@@ -96,7 +99,10 @@ export function parsePath(text) {
 export function createPathLink(label, path) {
   return createLinkButton(label, () => {
     container.focus();
-    setParameters({ path: path.flatMap(({ kind, id }) => [kind, id]).join(".") });
+    setParameters({
+      ...NO_TABLE_STATE,
+      path: path.flatMap(({ kind, id }) => [kind, id]).join("."),
+    });
   });
 }
 
@@ -120,6 +126,7 @@ export async function showDrillDown(statement, path) {
   );
   const filterInput = createElement("input", {
     type: "search",
+    value: getParameter("filter"),
     placeholder: "Filter",
     ariaLabel: "Filter by the first column",
   });
@@ -145,8 +152,24 @@ export async function showDrillDown(statement, path) {
           : rows,
       );
     };
-    filterInput.oninput = applyFilter;
+    const storeState = () => {
+      const { sort, page } = table.getState();
+      replaceParameters({
+        filter: filterInput.value,
+        sort: sort || "",
+        page: page ? page + 1 : "",
+      });
+    };
     applyFilter();
+    table.setState({
+      sort: Number(getParameter("sort")) || 0,
+      page: (getIntegerParameter("page") ?? 1) - 1,
+    });
+    table.onchange = storeState;
+    filterInput.oninput = () => {
+      applyFilter();
+      storeState();
+    };
     csvButton.disabled = false;
     csvButton.onclick = () =>
       downloadCsv(

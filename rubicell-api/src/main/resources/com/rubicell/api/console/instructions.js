@@ -9,11 +9,10 @@ import {
   getTypedElement,
   updateChildren,
 } from "./dom.js";
+import { retainEvents } from "./event-history.js";
 import { formatCount, formatDateTime, formatIds, formatPower, formatTime } from "./format.js";
 import { getParameter, setParameters } from "./route.js";
 import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
-
-const MAX_RETAINED_EVENT_COUNT = 1000;
 
 const STATE_CLASS_NAMES = {
   accepted: "success",
@@ -52,38 +51,13 @@ const table = new PagedTable(
   8,
 );
 
-/** @type {Outcome[]} */
-let refusals = [];
-
-/** @type {number | undefined} Refusals before this time may be missing. */
-let watchStartMillis;
-
 /** @type {{latestOutcomes: Outcome[], refusals: Outcome[]}} */
-let listedOutcomes = { latestOutcomes: [], refusals };
+let listedOutcomes = { latestOutcomes: [], refusals: [] };
 
 getElement("instructions").append(table.element);
 searchInput.onchange = () => setParameters({ instruction: searchInput.value.trim() });
 searchInput.oninput = () => searchInput.value || setParameters({ instruction: "" });
 refusalsCheckbox.onchange = () => setParameters({ refusals: refusalsCheckbox.checked ? 1 : "" });
-
-/**
- * At peak a sample spans 3 s of instructions, so rare events are kept in the page.
- * A restore reuses lost indexes, so journal time orders them first.
- * @template {{index: number, time: string}} FeedEvent
- * @param {FeedEvent[]} retainedEvents newest first
- * @param {FeedEvent[]} sampledEvents in any order
- */
-export function retainEvents(retainedEvents, sampledEvents) {
-  const retainedKeys = new Set(retainedEvents.map(({ index, time }) => `${index} ${time}`));
-  return sampledEvents
-    .filter(({ index, time }) => !retainedKeys.has(`${index} ${time}`))
-    .concat(retainedEvents)
-    .toSorted(
-      (first, second) =>
-        Date.parse(second.time) - Date.parse(first.time) || second.index - first.index,
-    )
-    .slice(0, MAX_RETAINED_EVENT_COUNT);
-}
 
 /** @param {InstructionReference} reference */
 export function formatReference(reference) {
@@ -95,28 +69,46 @@ export function updateInstructionFilters() {
   refusalsCheckbox.checked = getParameter("refusals") !== "";
 }
 
-export function stopWatchingRefusals() {
-  watchStartMillis = undefined;
+/**
+ * Returns the instruction in force in `region`, which may be older than all of `outcomes`.
+ * @param {RegionStatus | undefined} region
+ * @param {Outcome[]} outcomes
+ * @param {AbortSignal} signal
+ * @returns {Promise<Outcome[]>} empty if `outcomes` has it
+ */
+async function fetchOutcomeInForce(region, outcomes, signal) {
+  const index = region?.instruction_index;
+  if (!index || outcomes.some((outcome) => outcome.index === index)) {
+    return [];
+  }
+  /** @type {EventPage} */
+  const page = await fetchJson(`/events?after=${index - 1}&limit=1`, signal);
+  return page.outcomes.filter((outcome) => outcome.index === index);
 }
 
 /**
- * @param {Outcome[]} latestOutcomes newest first
+ * @param {Outcome[]} sampledOutcomes newest first
+ * @param {import("./event-history.js").EventHistory} history
+ * @param {RegionStatus | undefined} region the selected one
  * @param {number} journalMillis
  * @param {AbortSignal} signal
  */
-export async function refreshOutcomes(latestOutcomes, journalMillis, signal) {
-  watchStartMillis ??= journalMillis;
-  refusals = retainEvents(
-    refusals,
-    latestOutcomes.filter(({ outcome }) => outcome === "refused"),
-  );
+export async function refreshOutcomes(sampledOutcomes, history, region, journalMillis, signal) {
+  const { refusals, startMillis = journalMillis } = history;
   if (!pauseCheckbox.checked) {
+    const conflicts = refusals.filter(
+      ({ reason, time }) =>
+        reason === "id_conflict" &&
+        Date.parse(time) >= Date.parse(sampledOutcomes.at(-1)?.time ?? time),
+    );
+    const outcomesInForce = await fetchOutcomeInForce(region, sampledOutcomes, signal);
+    const latestOutcomes = retainEvents(sampledOutcomes, conflicts.concat(outcomesInForce));
     listedOutcomes = { latestOutcomes, refusals };
   }
   const refusalCount = refusals.filter(isInScope).length;
   updateChildren(getElement("refusal-count"), [
     createWarningBadge(formatCount(refusalCount), refusalCount > 0),
-    createSpan("muted", ` watched since ${formatTime(watchStartMillis)}`),
+    createSpan("muted", ` watched since ${formatTime(startMillis)}`),
   ]);
   const instructionId = getParameter("instruction");
   let message = "";
@@ -195,7 +187,7 @@ function renderState({ reason, state, unsent, delivery, peak_power_w: peakWatts 
 }
 
 /** @param {Outcome} outcome */
-function renderProgress({ detail, cancel, state, spans = [], delivery }) {
+function renderProgress({ detail, cancel, state, spans = [], delivery, regions = [] }) {
   if (delivery === undefined) {
     return detail ?? `cancels ${cancel}`;
   }
@@ -204,7 +196,13 @@ function renderProgress({ detail, cancel, state, spans = [], delivery }) {
   }
   return state === "scheduled"
     ? `starts ${formatDateTime(Math.min(...spans.map((span) => Date.parse(span.start_at))))}`
-    : renderDelivery(delivery);
+    : createSpan(
+        "",
+        renderDelivery(delivery),
+        getParameter("region") && (regions.length > 1 || regions.includes("*"))
+          ? " in all its regions"
+          : "",
+      );
 }
 
 /** @param {Outcome} outcome */

@@ -1,6 +1,6 @@
 /** Logs in, and shows the view that the URL fragment names. */
 
-import { describeError, fetchJson, sendRequest, setShownIdentity } from "./api.js";
+import { describeError, fetchJson, logIn, sendRequest, setShownIdentity } from "./api.js";
 import { controlRoomView } from "./control-room.js";
 import { getElement, showAlarms } from "./dom.js";
 import { getRoute } from "./route.js";
@@ -51,7 +51,7 @@ async function loadSession() {
   if (location.hash.startsWith(LOGIN_PREFIX)) {
     const token = location.hash.slice(LOGIN_PREFIX.length);
     history.replaceState(null, "", "/");
-    await sendRequest("/login", { method: "POST", headers: { "x-rubicell-login": token } }).catch(
+    await logIn(token).catch(
       // A used link leaves a live session as it is.
       (error) => fetchJson("/session").catch(() => Promise.reject(error)),
     );

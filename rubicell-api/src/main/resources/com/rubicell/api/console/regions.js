@@ -186,11 +186,17 @@ export function createRegionMetrics(regions) {
     (region) => region.metered_w - region.instructed_w,
     (watts) => formatDifference(watts, formatPower),
   );
+  const levelWatts = sumValues(regions, (region) => Math.abs(region.instructed_w));
+  /** Errors of opposite signs must not cancel. @param {(region: RegionStatus) => number} getWatts */
+  const isDeviant = (getWatts) =>
+    sumValues(regions, (region) => Math.abs(getWatts(region))) > POWER_TOLERANCE * levelWatts;
+  const hasError = levelWatts > 0 && isDeviant((region) => computeErrorWatts(region) ?? 0);
   return [
     createMetric(
       "Instructed",
       formatSum((region) => region.instructed_w, formatPower),
       `${formatSum((region) => Math.abs(region.shortfall_w), formatPower)} shortfall`,
+      isDeviant((region) => region.shortfall_w) ? "warning" : "",
     ),
     regions.some(isSilent) && regions.every((region) => region.reporting_count === 0)
       ? createMetric("Metered", "No readings", coverage, "error")
@@ -198,7 +204,7 @@ export function createRegionMetrics(regions) {
           "Metered",
           formatSum((region) => region.metered_w, formatPower),
           `${regions.some(isSilent) ? "error not known" : `${error} error`} · ${coverage}`,
-          regions.some(isSilent) ? "warning" : "accent",
+          regions.some(isSilent) || hasError ? "warning" : "accent",
         ),
     createMetric(
       "Export headroom",

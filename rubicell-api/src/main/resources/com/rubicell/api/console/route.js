@@ -21,6 +21,19 @@ export function getIntegerParameter(name) {
  * @param {Record<string, string | number>} changes
  */
 export function setParameters(changes) {
+  location.hash = formatRoute(changes);
+}
+
+/**
+ * As `setParameters`, for what the page already shows: it adds no history entry and raises no event.
+ * @param {Record<string, string | number>} changes
+ */
+export function replaceParameters(changes) {
+  history.replaceState(null, "", `#${formatRoute(changes)}`);
+}
+
+/** @param {Record<string, string | number>} changes */
+function formatRoute(changes) {
   const { view, parameters } = getRoute();
   for (const [name, value] of Object.entries(changes)) {
     if (value === "") {
@@ -29,5 +42,5 @@ export function setParameters(changes) {
       parameters.set(name, String(value));
     }
   }
-  location.hash = parameters.size > 0 ? `${view}?${parameters}` : view;
+  return parameters.size > 0 ? `${view}?${parameters}` : view;
 }

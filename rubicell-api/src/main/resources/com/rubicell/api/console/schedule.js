@@ -9,7 +9,7 @@ import {
   formatTime,
   formatWattHours,
 } from "./format.js";
-import { formatReference, retainEvents } from "./instructions.js";
+import { formatReference } from "./instructions.js";
 import { setParameters } from "./route.js";
 import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
 
@@ -58,19 +58,15 @@ const noticeTable = new PagedTable(
   4,
 );
 
-/** @type {Notice[]} */
-let notices = [];
-
 getElement("schedule").append(bookingTable.element);
 getElement("notices").append(noticeTable.element);
 
 /** @param {ClusterStatus} status */
-export function renderSchedule({ schedule, notices: sampledNotices, has_quorum: hasQuorum }) {
+export function renderSchedule({ schedule, notices, has_quorum: hasQuorum }) {
   bookingTable.setRows(schedule.bookings);
   getElement("schedule-summary").textContent = hasQuorum
     ? `${formatCount(schedule.bookings.length)} of ${formatCount(schedule.booking_count)} bookings · those at risk first`
     : "not known without a quorum";
-  notices = retainEvents(notices, sampledNotices);
   noticeTable.setRows(notices);
 }
 

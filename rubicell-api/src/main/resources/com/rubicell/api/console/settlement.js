@@ -15,6 +15,7 @@ import {
   trackInteraction,
   updateChildren,
 } from "./dom.js";
+import { NO_TABLE_STATE } from "./drill-down.js";
 import { formatCompleteness, formatCount, formatMoney, formatTime, formatZone } from "./format.js";
 import { isProvisional, loadProvisionalStates } from "./provisional.js";
 import { getIntegerParameter, getParameter, setParameters } from "./route.js";
@@ -29,7 +30,7 @@ const PERIODS_PER_ROW = 12;
 const MAX_SINGLE_PAGE_PERIODS = 50;
 
 const SECONDS_PER_DAY = 86_400;
-const NO_SELECTION = { period: "", revision: "", path: "" };
+const NO_SELECTION = { period: "", revision: "", path: "", ...NO_TABLE_STATE };
 
 const dateInput = getTypedElement("date", HTMLInputElement);
 const grid = getElement("periods");
@@ -56,6 +57,13 @@ dateInput.onchange = () => {
   }
 };
 
+/** @param {KeyboardEvent} event */
+grid.onkeydown = ({ key, target }) => {
+  const cells = [...grid.querySelectorAll("button")].filter((cell) => !cell.disabled);
+  const step = Number(key === "ArrowRight") - Number(key === "ArrowLeft");
+  cells[cells.findIndex((cell) => cell === target) + step]?.focus();
+};
+
 /** @type {View} */
 export const settlementView = {
   showRoute() {
@@ -74,6 +82,14 @@ export const settlementView = {
 
 function showSelectedStatement() {
   showStatement(revisionsByPeriod.get(getIntegerParameter("period") ?? -1) ?? []);
+}
+
+/** The statement follows the grid, which on a phone ends below the screen. */
+function revealSelection() {
+  if (matchMedia("(width < 800px)").matches) {
+    getElement("selection").hidden = false;
+    getElement("selection").scrollIntoView();
+  }
 }
 
 /** @param {SettlementDay} day */
@@ -173,10 +189,15 @@ function renderPeriod(day, period, latest) {
   return createElement(
     "button",
     {
-      className: `period ${isIncomplete(latest) || isProvisional(latest) ? "warning" : "success"}`,
+      className: `period ${isIncomplete(latest) || isProvisional(latest) || latest.awaitsCorrection ? "warning" : "success"}`,
       title,
       ariaPressed: String(period === getIntegerParameter("period")),
-      onclick: () => setParameters({ ...shownPage, period, revision: latest.revision, path: "" }),
+      // Tab leads from the selected period to its statement, and the arrow keys to other periods.
+      tabIndex: period > (getIntegerParameter("period") ?? period) ? -1 : 0,
+      onclick: () => {
+        setParameters({ ...NO_SELECTION, ...shownPage, period, revision: latest.revision });
+        revealSelection();
+      },
     },
     createSpan(
       "muted",
@@ -185,6 +206,7 @@ function renderPeriod(day, period, latest) {
     ),
     createElement("strong", {}, formatMoney(latest.net_pence)),
     `${formatCompleteness(latest.readings_counted, latest.readings_expected)} · ${latest.signers.length} sig.` +
-      (isProvisional(latest) ? " · provisional" : ""),
+      (isProvisional(latest) ? " · provisional" : "") +
+      (latest.awaitsCorrection ? " · correction pending" : ""),
   );
 }

@@ -48,6 +48,11 @@ export function sortByMagnitude(column) {
 }
 
 /**
+ * What the user has chosen. `sort` is a column's position from 1, negative if descending, or 0.
+ * @typedef {{sort: number, page: number}} TableState
+ */
+
+/**
  * A sortable table that keeps only one page of its rows in the document.
  * @template Row
  */
@@ -58,19 +63,13 @@ export class PagedTable {
   #sortColumn;
   #sortDirection = 1;
   #pageIndex = 0;
+  /** @type {((state: TableState) => void) | undefined} */
+  onchange;
   #header = createElement("tr", {});
   #body = createElement("tbody", {});
   #range = createSpan("muted");
-  #previousButton = createElement(
-    "button",
-    { onclick: () => this.#showPage(this.#pageIndex - 1) },
-    "Previous",
-  );
-  #nextButton = createElement(
-    "button",
-    { onclick: () => this.#showPage(this.#pageIndex + 1) },
-    "Next",
-  );
+  #previousButton = createElement("button", { onclick: () => this.#changePage(-1) }, "Previous");
+  #nextButton = createElement("button", { onclick: () => this.#changePage(1) }, "Next");
   #pager = createElement(
     "div",
     { className: "toolbar pager" },
@@ -121,17 +120,36 @@ export class PagedTable {
     this.#showPage(this.#pageIndex);
   }
 
+  /** @returns {TableState} */
+  getState() {
+    const position = this.#sortColumn ? this.columns.indexOf(this.#sortColumn) + 1 : 0;
+    return { sort: position * this.#sortDirection, page: this.#pageIndex };
+  }
+
+  /** @param {TableState} state */
+  setState({ sort, page }) {
+    this.#sortColumn = this.columns[Math.abs(sort) - 1];
+    this.#sortDirection = sort < 0 ? -1 : 1;
+    this.#pageIndex = page;
+    const order = sort > 0 ? "ascending" : "descending";
+    this.columns.forEach((column, index) => {
+      this.#header.cells[index].ariaSort = column === this.#sortColumn ? order : null;
+    });
+    this.setRows(this.#rows);
+  }
+
   /** @param {Column<Row>} column */
   #toggleSort(column) {
     const initialDirection = column.isNumeric ? -1 : 1;
-    this.#sortDirection = column === this.#sortColumn ? -this.#sortDirection : initialDirection;
-    this.#sortColumn = column;
-    this.#pageIndex = 0;
-    const order = this.#sortDirection > 0 ? "ascending" : "descending";
-    this.columns.forEach((other, index) => {
-      this.#header.cells[index].ariaSort = other === column ? order : null;
-    });
-    this.setRows(this.#rows);
+    const direction = column === this.#sortColumn ? -this.#sortDirection : initialDirection;
+    this.setState({ sort: direction * (this.columns.indexOf(column) + 1), page: 0 });
+    this.onchange?.(this.getState());
+  }
+
+  /** @param {1 | -1} step */
+  #changePage(step) {
+    this.#showPage(this.#pageIndex + step);
+    this.onchange?.(this.getState());
   }
 
   /** @param {number} pageIndex */

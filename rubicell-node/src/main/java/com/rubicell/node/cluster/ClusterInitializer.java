@@ -10,6 +10,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.PrivateFiles;
@@ -36,7 +37,7 @@ public final class ClusterInitializer {
   /**
    * Receives an outdated node directory, whose certificate may be revoked and whose disk is old.
    */
-  private static final String FORMER_NODES_DIRECTORY = "former-nodes";
+  static final String FORMER_NODES_DIRECTORY = "former-nodes";
 
   private ClusterInitializer() {}
 
@@ -294,7 +295,10 @@ public final class ClusterInitializer {
       ClusterDirectory directory, CertificateAuthority authority, NodeId node) throws IOException {
     Identity identity = Identity.forNode(node);
     List<String> hosts = listCertificateHosts(directory, node);
-    authority.issueCredentials(identity, hosts).save(directory.getNodeDirectory(node));
+    Credentials credentials = authority.issueCredentials(identity, hosts);
+    new CertificateInventory(directory)
+        .addCertificates(List.of(CertificateSummary.fromCertificate(credentials.certificate())));
+    credentials.save(directory.getNodeDirectory(node));
     authority.writeRsaCredentials(identity, hosts, directory.getNodeDirectory(node));
   }
 }

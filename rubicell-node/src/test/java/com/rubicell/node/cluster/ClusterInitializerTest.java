@@ -13,11 +13,14 @@ import com.rubicell.attestation.TrustedKey;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.Credentials;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -25,6 +28,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -247,6 +251,24 @@ class ClusterInitializerTest {
     assignHost("127.0.0.2", NodeId.parse("settler-0"));
     ClusterInitializer.writeHostFiles(cluster, List.of());
     assertTrue(ArchiveSetup.findRequiredStep(cluster).isPresent());
+  }
+
+  @Test
+  void recordsTheCertificateOfANodeThatHasMoved() throws IOException {
+    NodeId node = NodeId.parse("gateway-0");
+    Path formerDirectory = cluster.getNodeDirectory(node);
+    BigInteger serialNumber = Credentials.load(formerDirectory).certificate().getSerialNumber();
+    assignHost("127.0.0.2", node);
+    ClusterInitializer.writeHostFiles(cluster, List.of());
+    var inventory = new CertificateInventory(cluster);
+    Predicate<CertificateSummary> isFormer = summary -> summary.serialNumber().equals(serialNumber);
+
+    // Earlier releases made no record.
+    Files.move(cluster.getAuthorityDirectory().resolve("issued"), cluster.root().resolve("issued"));
+    assertTrue(inventory.hasCertificate(isFormer));
+    Files.move(cluster.root().resolve("issued"), cluster.getAuthorityDirectory().resolve("issued"));
+    Directories.deleteRecursively(formerDirectory);
+    assertTrue(inventory.hasCertificate(isFormer));
   }
 
   private NodeId[] listAddedReplicas() {

@@ -1,4 +1,4 @@
-package com.rubicell.cli;
+package com.rubicell.node.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.api.RenewalServer;
@@ -6,7 +6,6 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.csv.CsvWriter;
-import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RevocationList;
 import com.rubicell.security.AccessRole;
@@ -17,6 +16,7 @@ import com.rubicell.security.Pem;
 import com.rubicell.security.PrivateFiles;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,10 +26,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The record of issued certificates: one CSV file for each command, beside the authority's key. */
-record CertificateInventory(ClusterDirectory cluster) {
+public record CertificateInventory(ClusterDirectory cluster) {
   private static final List<String> COLUMNS = List.of(CertificateSummary.CSV_HEADER.split(",", -1));
 
-  static String formatCsv(List<CertificateSummary> certificates) {
+  public static String formatCsv(List<CertificateSummary> certificates) {
     var text = new StringBuilder();
     var writer = new CsvWriter(text, COLUMNS);
     for (CertificateSummary certificate : certificates) {
@@ -39,17 +39,17 @@ record CertificateInventory(ClusterDirectory cluster) {
   }
 
   /** Call it before the certificates are written, so that none exists without a record. */
-  void addCertificates(List<CertificateSummary> certificates) throws IOException {
+  public void addCertificates(List<CertificateSummary> certificates) throws IOException {
     PrivateFiles.write(
         getDirectory().resolve(certificates.getFirst().serialNumber().toString(16) + ".csv"),
         formatCsv(certificates));
   }
 
   /**
-   * Returns the recorded certificates, and those that {@code cluster init} and {@code update}
-   * wrote.
+   * Returns the recorded certificates, and those in the cluster directory, of which earlier
+   * releases made no record.
    */
-  List<CertificateSummary> listCertificates() throws IOException {
+  public List<CertificateSummary> listCertificates() throws IOException {
     var certificates = new ArrayList<CertificateSummary>();
     if (Files.isDirectory(getDirectory())) {
       try (var files = Files.newDirectoryStream(getDirectory(), "*.csv")) {
@@ -58,22 +58,25 @@ record CertificateInventory(ClusterDirectory cluster) {
         }
       }
     }
-    List<Path> directories =
-        Stream.concat(
-                Stream.of(AccessRole.values()).map(cluster::getCredentialsDirectory),
-                cluster.getTopology().getNodes().stream().map(cluster::getNodeDirectory))
-            .toList();
-    for (Path directory : directories) {
-      Path file = directory.resolve(Credentials.CERTIFICATE_FILE);
-      if (Files.exists(file)) {
-        certificates.add(CertificateSummary.fromCertificate(Pem.readCertificate(file)));
+    for (String name : List.of("credentials", "hosts", ClusterInitializer.FORMER_NODES_DIRECTORY)) {
+      Path parent = cluster.root().resolve(name);
+      if (Files.isDirectory(parent)) {
+        try (Stream<Path> paths = Files.walk(parent, 2, FileVisitOption.FOLLOW_LINKS)) {
+          for (Path file :
+              paths
+                  .map(path -> path.resolve(Credentials.CERTIFICATE_FILE))
+                  .filter(Files::exists)
+                  .toList()) {
+            certificates.add(CertificateSummary.fromCertificate(Pem.readCertificate(file)));
+          }
+        }
       }
     }
     return certificates;
   }
 
   /** Returns the certificates that devices have renewed at {@code node}. */
-  List<CertificateSummary> fetchRenewals(NodeId node) throws IOException {
+  public List<CertificateSummary> fetchRenewals(NodeId node) throws IOException {
     var credentials = Credentials.load(cluster.getCredentialsDirectory(AccessRole.VIEWER));
     try (var client =
         new ApiClient(List.of(cluster.getRenewalEndpoint(node)), Optional.of(credentials))) {
@@ -86,7 +89,7 @@ record CertificateInventory(ClusterDirectory cluster) {
   }
 
   /** Returns every revocation that the dispatch leader has acknowledged. */
-  RevocationList fetchRevocations() throws IOException {
+  public RevocationList fetchRevocations() throws IOException {
     var revocations = new RevocationList();
     try (ApiClient client = cluster.createApiClient(AccessRole.VIEWER)) {
       int offset = 0;
@@ -101,7 +104,7 @@ record CertificateInventory(ClusterDirectory cluster) {
   }
 
   /** Returns whether an issued or renewed certificate satisfies {@code condition}. */
-  boolean hasCertificate(Predicate<CertificateSummary> condition) throws IOException {
+  public boolean hasCertificate(Predicate<CertificateSummary> condition) throws IOException {
     if (listCertificates().stream().anyMatch(condition)) {
       return true;
     }

@@ -1,0 +1,28 @@
+package com.rubicell.api.route;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * This node's latest refusals as {@code id_conflict}. The journal has one outcome for each id, so
+ * no event shows them. Thread-safe.
+ */
+public final class RecentIdConflicts {
+  private static final int MAX_CONFLICT_COUNT = 20;
+
+  /** {@code entryIndex} is that of the entry which had decided the id. */
+  public record Conflict(long timeMillis, String instructionId, long entryIndex, String caller) {}
+
+  private final ArrayDeque<Conflict> conflicts = new ArrayDeque<>();
+
+  synchronized void addConflict(Conflict conflict) {
+    if (conflicts.size() == MAX_CONFLICT_COUNT) {
+      conflicts.removeFirst();
+    }
+    conflicts.add(conflict);
+  }
+
+  public synchronized List<Conflict> listConflicts() {
+    return List.copyOf(conflicts);
+  }
+}

@@ -60,7 +60,7 @@ final class SignedStatements {
 
   /** Deletes the statements that pass {@code isFinished}, and returns the others. */
   List<StatementDigest> retainUnfinished(Predicate<StatementDigest> isFinished) {
-    for (StatementDigest digest : digests) {
+    for (StatementDigest digest : List.copyOf(digests)) {
       if (isFinished.test(digest) && digests.remove(digest)) {
         // A file that remains is deleted after the next start.
         var _ = getFile(digest).toFile().delete();

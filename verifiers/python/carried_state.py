@@ -126,7 +126,7 @@ class CarriedState:
     def add_instruction(self, header: Header, entry: InstructionEntry) -> None:
         instruction, entry_index = entry.instruction, header.index
         if self.has_span_rule(header.time_ms):
-            keeps_bookings = header.entry_type == EntryType.SPAN_INSTRUCTION and not entry.is_cease
+            keeps_bookings = header.entry_type != EntryType.INSTRUCTION and not entry.is_cease
             end_ms = instruction.end_ms if keeps_bookings else INFINITE_MS
             region_indexes = [region.region_index for region in instruction.regions]
             self.apply_cut(entry_index, Replacement(header.time_ms, instruction.start_ms, end_ms, region_indexes))

@@ -6,8 +6,10 @@ from typing import NamedTuple
 from carried_state import CarriedState
 from encoding import RecordReader, check_range
 from entries import (
+    CANCELLATION_TYPES,
     MAX_MS,
     REGISTRY_TYPES,
+    SPAN_INSTRUCTION_TYPES,
     CancellationEntry,
     Entry,
     EntryType,
@@ -44,19 +46,19 @@ class ClosingRange:
 
     def apply_entry(self, entry: Entry) -> None:
         state, header, entry_type = self.state, entry.header, entry.header.entry_type
-        if entry_type in (EntryType.SPAN_INSTRUCTION, EntryType.CANCELLATION):
+        if entry_type in SPAN_INSTRUCTION_TYPES | CANCELLATION_TYPES:
             require(
                 state.has_span_rule(header.time_ms), f"type {entry_type} needs a /2 ruleset at time_ms {header.time_ms}"
             )
         if entry_type in REGISTRY_TYPES or (entry_type == EntryType.RATING_CHANGE and state.span_rulesets):
             self._apply_registry_entry(entry)
-        elif entry_type in (EntryType.INSTRUCTION, EntryType.SPAN_INSTRUCTION):
+        elif entry_type == EntryType.INSTRUCTION or entry_type in SPAN_INSTRUCTION_TYPES:
             require(state.period_seconds > 0, "an instruction precedes genesis")
             decoded = self.instruction_entries[header.index] = decode_instruction(entry, state.last_instruction)
             check_range("start_ms", decoded.instruction.start_ms, self._get_closed_until_ms(), MAX_MS)
             self._check_time(header)
             state.add_instruction(header, decoded)
-        elif entry_type == EntryType.CANCELLATION:
+        elif entry_type in CANCELLATION_TYPES:
             cancellation = self.cancellation_entries[header.index] = decode_cancellation(entry)
             self._check_time(header)
             state.apply_cut(header.index, Removal(header.time_ms, cancellation.target_id))

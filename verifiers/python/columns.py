@@ -95,6 +95,10 @@ def _read_reading_column(reader: RecordReader, value_count: int) -> "array[int]"
     return array("i", values if max(values) < 2**31 else map(_wrap_i32, values))
 
 
+def count_values(content: bytes) -> int:
+    return _read_varint(RecordReader(content), "column count", 0, MAX_COLUMN_LENGTH)
+
+
 def sum_column(content: bytes) -> int:
     """Return the exact sum of an integer column, which is all that settlement reads of setpoints."""
     reader = RecordReader(content)

@@ -6,7 +6,7 @@ from enum import IntEnum
 from itertools import pairwise
 from typing import NamedTuple
 
-from columns import sum_column
+from columns import count_values, sum_column
 from encoding import MEBIBYTE, ZERO_HASH, RecordReader, check_range, compute_hash
 from errors import require, require_equal
 
@@ -17,6 +17,7 @@ MAX_PAYLOAD_BYTES = 64 * MEBIBYTE
 MAX_MS = 253_402_300_799_999
 MAX_S = MAX_MS // 1000
 INFINITE_MS = 2**63 - 1
+MAX_TERM_W = 2**56
 
 
 class EntryType(IntEnum):
@@ -34,6 +35,8 @@ class EntryType(IntEnum):
     STATEMENT_DIGEST = 36
     SPAN_INSTRUCTION = 43
     CANCELLATION = 44
+    INSTRUCTION_WITH_TERMS = 47
+    CANCELLATION_WITH_SEQUENCE = 49
     RULESET_WITHDRAWAL = 50
     RATING_RESTATEMENT = 51
     BID_OFFER_LADDERS = 54
@@ -51,6 +54,8 @@ REGISTRY_TYPES = {
     EntryType.RATING_RESTATEMENT,
 }
 """A rating change is a registry entry too, once a version 2 ruleset is journaled."""
+SPAN_INSTRUCTION_TYPES = {EntryType.SPAN_INSTRUCTION, EntryType.INSTRUCTION_WITH_TERMS}
+CANCELLATION_TYPES = {EntryType.CANCELLATION, EntryType.CANCELLATION_WITH_SEQUENCE}
 MARKET_TYPES = {
     EntryType.BASELINE,
     EntryType.BID_OFFER_PRICES,
@@ -252,12 +257,50 @@ class CancellationEntry:
     target_id: str
 
 
-def _read_split(reader: RecordReader) -> tuple[int, list[int], bytes, list[bytes]]:
+@dataclass(frozen=True)
+class _Split:
+    region_index: int
+    level_w: list[int]
+    column_indexes: bytes
+    columns: list[bytes]
+    released_w: list[int]
+    trim_w: list[int]
+    held: bytes
+
+    def check_sums(self) -> None:
+        sums = [sum_column(column) for column in self.columns]
+        zeros = [0] * len(self.level_w)
+        points = list(zip(self.column_indexes, self.released_w or zeros, self.trim_w or zeros))
+        expected_w = [sums[index] + released - trim for index, released, trim in points]
+        require_equal(f"level_w of region {self.region_index}", self.level_w, expected_w)
+        offset_count = count_values(self.columns[0])
+        for level, (_, released, trim) in zip(self.level_w, points):
+            bound = abs(level - released) // 1000 * 700 + 10_000 + 250 * offset_count
+            check_range("trim_w", trim, -bound, bound)
+        check_range("bit length of held", int.from_bytes(self.held, "little").bit_length(), 0, offset_count)
+
+
+def _read_term(reader: RecordReader, name: str, point_count: int) -> list[int]:
+    values = reader.read_list(lambda: check_range(name, reader.read_i64(), -MAX_TERM_W, MAX_TERM_W))
+    require(len(values) in (0, point_count), f"count of {name} is {len(values)}, expected 0 or {point_count}")
+    return values
+
+
+def _read_split(reader: RecordReader, has_terms: bool) -> _Split:
     region_index, level_w = reader.read_i32(), reader.read_list(reader.read_i64)
     column_indexes, columns = reader.read_bytes(), reader.read_list(reader.read_bytes)
     require_equal("count of column_indexes", len(column_indexes), len(level_w))
     check_range("count of columns", len(columns), max(column_indexes, default=0) + 1, len(level_w))
-    return region_index, level_w, column_indexes, columns
+    if not has_terms:
+        return _Split(region_index, level_w, column_indexes, columns, [], [], b"")
+    released_w, trim_w = _read_term(reader, "released_w", len(level_w)), _read_term(reader, "trim_w", len(level_w))
+    return _Split(region_index, level_w, column_indexes, columns, released_w, trim_w, reader.read_bytes())
+
+
+def _skip_client_sequence(reader: RecordReader) -> None:
+    if reader.read_bool("has_sequence"):
+        reader.read_id()
+        check_range("sequence", reader.read_i64(), 0, 2**63 - 1)
 
 
 def _skip_at_risk(reader: RecordReader) -> None:
@@ -269,8 +312,11 @@ def decode_cancellation(entry: Entry) -> CancellationEntry:
     result = CancellationEntry(
         reader.read_id(), reader.read_text(), reader.read_hash(), reader.read_i64(), reader.read_id()
     )
-    _target_index, _stops = reader.read_i64(), reader.read_list(lambda: _read_split(reader))
+    has_terms = entry.header.entry_type == EntryType.CANCELLATION_WITH_SEQUENCE
+    _target_index, _stops = reader.read_i64(), reader.read_list(lambda: _read_split(reader, has_terms))
     _skip_at_risk(reader)
+    if has_terms:
+        _skip_client_sequence(reader)
     reader.require_end()
     return result
 
@@ -288,11 +334,13 @@ def _compute_remainder(offsets_ms: list[int], total_w: list[int], elapsed_ms: in
 def decode_instruction(entry: Entry, last_instruction: list[int]) -> InstructionEntry:
     """Validate an instruction entry. Each region's previous_index comes from `last_instruction`."""
     reader = RecordReader(entry.payload)
+    has_terms = entry.header.entry_type == EntryType.INSTRUCTION_WITH_TERMS
+    splits: list[_Split] = []
 
     def read_region() -> RegionProfile:
-        region_index, level_w, column_indexes, columns = _read_split(reader)
-        sums = [sum_column(column) for column in columns]
-        require_equal(f"level_w of region {region_index}", level_w, [sums[index] for index in column_indexes])
+        splits.append(split := _read_split(reader, has_terms))
+        split.check_sums()
+        region_index, level_w = split.region_index, split.level_w
         previous_index = last_instruction[region_index] if 0 <= region_index < len(last_instruction) else 0
         return RegionProfile(region_index, previous_index, level_w)
 
@@ -306,13 +354,19 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
     requested_total_w: list[int] = []
     skipped_indexes: list[int] = []
     is_cease = (offsets_ms, total_w) == ([0, 1000], [0, 0])
-    if entry.header.entry_type == EntryType.SPAN_INSTRUCTION:
+    if entry.header.entry_type in SPAN_INSTRUCTION_TYPES:
         requested_offsets_ms, requested_total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
         skipped_indexes = reader.read_list(reader.read_i32)
         _skip_at_risk(reader)
+        if has_terms:
+            _skip_client_sequence(reader)
         require_equal("count of requested_total_w", len(requested_total_w), len(requested_offsets_ms))
         is_cease = is_cease and not requested_offsets_ms
         require(is_cease or not skipped_indexes, "only a cease may have skipped_region_indexes")
+        require(
+            not is_cease or not any(split.released_w or split.trim_w or split.held for split in splits),
+            "a cease must have no released_w, trim_w or held",
+        )
         elapsed_ms = 0 if start_at_ms is None else start_ms - start_at_ms
         if requested_offsets_ms:
             remainder = _compute_remainder(requested_offsets_ms, requested_total_w, elapsed_ms)

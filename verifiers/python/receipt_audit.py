@@ -4,13 +4,13 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from encoding import JsonObject, format_decimals, saturate_integer
-from entries import CancellationEntry, EntryType, Header, InstructionEntry
+from entries import CANCELLATION_TYPES, SPAN_INSTRUCTION_TYPES, CancellationEntry, EntryType, Header, InstructionEntry
 from errors import VerificationError
 from receipts import Receipt, check_request
 from registry import Registry
 from replay import Replay
 
-ACKNOWLEDGED_TYPES = (EntryType.INSTRUCTION, EntryType.SPAN_INSTRUCTION, EntryType.CANCELLATION)
+ACKNOWLEDGED_TYPES = {EntryType.INSTRUCTION, *SPAN_INSTRUCTION_TYPES, *CANCELLATION_TYPES}
 
 
 @dataclass

@@ -89,7 +89,12 @@ final class InstructionApplier {
     for (RegionSplit split : instruction.regions()) {
       regions.set(split.regionIndex());
       if (instruction.startMillis() <= header.timeMillis()) {
-        assignSetpoints(header, header.index(), Profile.ofRegion(instruction, split), split);
+        assignSetpoints(
+            header,
+            header.index(),
+            instruction.startMillis(),
+            instruction.pointOffsetsMillis(),
+            split);
       }
     }
     addEvent(
@@ -113,7 +118,11 @@ final class InstructionApplier {
     List<Displacement> displaced = cutSchedule(header, cancellation);
     for (RegionSplit stop : cancellation.stops()) {
       assignSetpoints(
-          header, cancellation.targetIndex(), Profile.createStop(header.timeMillis()), stop);
+          header,
+          cancellation.targetIndex(),
+          header.timeMillis(),
+          Profile.createStop(header.timeMillis()).offsetsMillis(),
+          stop);
     }
     addEvent(
         header,
@@ -131,8 +140,8 @@ final class InstructionApplier {
     assignSetpoints(
         header,
         resplit.instructionIndex(),
-        new Profile(
-            resplit.startMillis(), resplit.pointOffsetsMillis(), resplit.split().levelWatts()),
+        resplit.startMillis(),
+        resplit.pointOffsetsMillis(),
         resplit.split());
     state
         .getEvents()
@@ -216,7 +225,12 @@ final class InstructionApplier {
   }
 
   private void assignSetpoints(
-      EntryHeader header, long instructionIndex, Profile profile, RegionSplit split) {
+      EntryHeader header,
+      long instructionIndex,
+      long startMillis,
+      int[] offsetsMillis,
+      RegionSplit split) {
+    var profile = new Profile(startMillis, offsetsMillis, split.computeSetpointWatts());
     long startIndex =
         state
             .getSchedule()

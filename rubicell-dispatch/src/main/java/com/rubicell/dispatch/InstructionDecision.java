@@ -252,7 +252,8 @@ final class InstructionDecision {
         isRemainder ? request.pointOffsetsMillis() : new int[0],
         isRemainder ? request.totalWatts() : new long[0],
         skippedIndexes,
-        atRisk);
+        atRisk,
+        Optional.empty());
   }
 
   private Optional<Refusal> findSettlementRefusal(int[] regionIndexes, Span span) {
@@ -359,7 +360,8 @@ final class InstructionDecision {
         request.targetId(),
         targetIndex,
         stops,
-        atRisk);
+        atRisk,
+        Optional.empty());
   }
 
   /**

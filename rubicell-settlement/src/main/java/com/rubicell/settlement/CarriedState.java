@@ -133,9 +133,7 @@ public final class CarriedState {
   /** Returns whether entries of that header type can change the state. */
   public static boolean isAffectedBy(int entryType) {
     return Registry.includesType(entryType)
-        || entryType == DispatchEntryType.INSTRUCTION.getNumber()
-        || entryType == DispatchEntryType.SPAN_INSTRUCTION.getNumber()
-        || entryType == DispatchEntryType.CANCELLATION.getNumber()
+        || DispatchEntryType.INSTRUCTION.matchesHeaderType(entryType)
         || entryType == DispatchEntryType.SEAL.getNumber();
   }
 

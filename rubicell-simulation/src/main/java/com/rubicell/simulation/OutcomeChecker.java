@@ -125,7 +125,7 @@ final class OutcomeChecker {
     OperatorRequest request = requestByDigest.get(instruction.requestDigest());
     long[] totalWatts = new long[instruction.totalWatts().length];
     for (RegionSplit region : instruction.regions()) {
-      long[] regionWatts = region.sumSetpoints();
+      long[] regionWatts = region.levelWatts();
       Arrays.setAll(totalWatts, point -> totalWatts[point] + regionWatts[point]);
       Long previousMillis =
           lastIssuedMillisByRegion.put(region.regionIndex(), instruction.issuedAtMillis());

@@ -12,7 +12,6 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
-import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -140,9 +139,7 @@ final class ScheduleChecker {
               entry.instruction(),
               entry.isCease() ? Long.MAX_VALUE : entry.instruction().getEndMillis());
       case Cancellation cancellation -> cancelSpans(header, cancellation);
-      case Resplit resplit ->
-          checkResplit(header, resplit, new long[resplit.shortfallWatts().length]);
-      case TrimmedResplit trimmed -> checkResplit(header, trimmed.resplit(), trimmed.trimWatts());
+      case Resplit resplit -> checkResplit(header, resplit);
       case SparseDeliveryEntry _ ->
           regions.forEach((index, region) -> checkLag(header, index, region));
       default -> {}
@@ -172,7 +169,10 @@ final class ScheduleChecker {
       region.spans.add(new ModelSpan(header.index(), instruction, split.levelWatts()));
       if (cutStartMillis <= header.timeMillis()) {
         region.recordSetpoints(
-            header.index(), cutStartMillis, instruction.pointOffsetsMillis(), split.levelWatts());
+            header.index(),
+            cutStartMillis,
+            instruction.pointOffsetsMillis(),
+            split.computeSetpointWatts());
       }
     }
   }
@@ -227,7 +227,7 @@ final class ScheduleChecker {
     context.statistics().incrementCount("stops of setpoints without a span");
   }
 
-  private void checkResplit(EntryHeader header, Resplit resplit, long[] trimWatts) {
+  private void checkResplit(EntryHeader header, Resplit resplit) {
     ModelRegion region = getRegion(resplit.split().regionIndex());
     if (!isInForce(
         resplit.instructionIndex(), resplit.split().regionIndex(), header.timeMillis())) {
@@ -236,10 +236,8 @@ final class ScheduleChecker {
     }
     ModelSpan span = region.findInForce(header.timeMillis()).orElseThrow();
     span.mayOverlap |= region.findInForce(span.endMillis).isPresent();
-    long[] totalWatts = resplit.split().sumSetpoints();
-    Arrays.setAll(
-        totalWatts,
-        point -> totalWatts[point] + resplit.shortfallWatts()[point] - trimWatts[point]);
+    long[] totalWatts = resplit.split().levelWatts().clone();
+    Arrays.setAll(totalWatts, point -> totalWatts[point] + resplit.shortfallWatts()[point]);
     Check.F1_SETPOINT.require(
         isRemainderOfLevel(
             span,
@@ -265,7 +263,7 @@ final class ScheduleChecker {
         resplit.instructionIndex(),
         resplit.startMillis(),
         resplit.pointOffsetsMillis(),
-        resplit.split().levelWatts());
+        resplit.split().computeSetpointWatts());
   }
 
   /**

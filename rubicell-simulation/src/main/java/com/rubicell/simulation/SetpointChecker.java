@@ -10,7 +10,6 @@ import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
-import com.rubicell.model.dispatch.TrimmedResplit;
 import com.rubicell.simulation.FleetModel.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -237,13 +236,14 @@ final class SetpointChecker {
     if (instruction != null) {
       for (RegionSplit split : instruction.regions()) {
         var key = new SplitKey(index, split.regionIndex());
+        checkTerms(index, split);
         splits.put(key, new CommittedSplit(index, index, split));
         if (instruction.startMillis() > header.timeMillis()) {
           futureStarts.add(key);
         } else {
           startIndexByInstruction.put(key, index);
           unacknowledgedSplits.put(index, instruction.regions());
-          trimByRegion.remove(split.regionIndex());
+          trimByRegion.put(split.regionIndex(), split.getTrimWatts(0));
         }
       }
     } else if (payload instanceof Cancellation cancellation) {
@@ -257,29 +257,9 @@ final class SetpointChecker {
       targetIndexByCancellation.put(index, cancellation.targetIndex());
     } else if (payload.findResplit().isPresent()) {
       Resplit resplit = payload.findResplit().get();
-      long[] trimWatts =
-          payload instanceof TrimmedResplit trimmed
-              ? trimmed.trimWatts()
-              : new long[resplit.shortfallWatts().length];
       int regionIndex = resplit.split().regionIndex();
-      long[] totalWatts = resplit.split().sumSetpoints();
-      trimByRegion.put(regionIndex, trimWatts[0]);
-      Arrays.setAll(
-          totalWatts,
-          point -> totalWatts[point] + resplit.shortfallWatts()[point] - trimWatts[point]);
-      Check.F1_SETPOINT.require(
-          IntStream.range(0, trimWatts.length)
-              .allMatch(
-                  point ->
-                      1000 * Math.abs(trimWatts[point])
-                          <= TrimmedResplit.MAX_TRIM_THOUSANDTHS * Math.abs(totalWatts[point])),
-          () ->
-              "re-split "
-                  + index
-                  + " trims "
-                  + Arrays.toString(totalWatts)
-                  + " by "
-                  + Arrays.toString(trimWatts));
+      trimByRegion.put(regionIndex, resplit.split().getTrimWatts(0));
+      checkTerms(index, resplit.split());
       long instructionIndex = resplit.instructionIndex();
       // ScheduleChecker has checked the level, and that a re-split outside its span is all 0 W.
       long startIndex =
@@ -297,6 +277,12 @@ final class SetpointChecker {
       delivery.regions().forEach(this::checkUnsentOutcomes);
       delivery.regions().forEach(region -> checkDeliveryRecord(region.delivery()));
     }
+  }
+
+  private static void checkTerms(long entryIndex, RegionSplit split) {
+    Optional<String> violation = split.findViolation();
+    Check.F1_SETPOINT.require(
+        violation.isEmpty(), () -> "in entry " + entryIndex + ", " + violation.orElseThrow());
   }
 
   private void checkUnsentOutcomes(SparseDeliveryEntry.Region region) {

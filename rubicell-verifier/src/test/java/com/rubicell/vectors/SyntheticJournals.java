@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
@@ -43,6 +44,7 @@ public final class SyntheticJournals {
   private final List<String> regionIds = new ArrayList<>();
   private final SortedSet<Long> unsealedPeriods = new TreeSet<>();
   private final CarriedState carriedState = new CarriedState();
+  private boolean usesCurrentTypes;
   private long timeMillis;
   private int batteryCount;
   private long sealCount;
@@ -91,14 +93,32 @@ public final class SyntheticJournals {
 
   /** Appends a dispatch entry and returns its index. */
   public long appendEntry(DispatchEntry payload) {
+    DispatchEntryType type = selectType(payload);
     Entry entry =
         appendPayload(
-            JournalIds.DISPATCH, payload.getType(), payload.getHeaderPeriod(), payload.encode());
+            JournalIds.DISPATCH,
+            type.getNumber(),
+            payload.getHeaderPeriod(),
+            type.encodePayload(payload));
     carriedState.applyPayload(entry.header(), payload);
     if (payload instanceof Seal) {
       previousSealHash = entry.header().computeHash();
     }
     return entry.header().index();
+  }
+
+  /** Writes later instructions and cancellations as a leader of format version 6 does. */
+  public void useCurrentEntryTypes() {
+    usesCurrentTypes = true;
+  }
+
+  /** The released vectors have the types 43 and 44. */
+  private DispatchEntryType selectType(DispatchEntry payload) {
+    return switch (payload) {
+      case SpanInstruction _ when !usesCurrentTypes -> DispatchEntryType.SPAN_INSTRUCTION;
+      case Cancellation _ when !usesCurrentTypes -> DispatchEntryType.CANCELLATION;
+      default -> DispatchEntryType.findByNumber(payload.getType()).orElseThrow();
+    };
   }
 
   /** Appends a dispatch entry with an earlier time than its predecessor's, as no leader does. */
@@ -189,7 +209,8 @@ public final class SyntheticJournals {
             targetId,
             targetIndex,
             List.of(),
-            List.of()));
+            List.of(),
+            Optional.empty()));
   }
 
   /** Appends an instruction of constant power in region 0. */

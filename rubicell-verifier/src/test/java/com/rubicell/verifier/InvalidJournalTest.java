@@ -34,6 +34,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,53 @@ class InvalidJournalTest {
     assertRejected(
         "journal 0 entry 5: the setpoints of a region sum to [3000, 3000] W",
         "entry 5: level_w of region 0 is");
+  }
+
+  static List<Arguments> listInvalidTerms() {
+    long[] none = {};
+    return List.of(
+        Arguments.of(3000, new long[] {0, 1}, none, 0, "sum to [3000, 3000] W", "level_w of"),
+        Arguments.of(3000, none, new long[] {1, 0}, 0, "sum to [3000, 3000] W", "level_w of"),
+        Arguments.of(
+            -8_000,
+            new long[] {4000, 4000},
+            new long[] {15_000, 15_000},
+            2,
+            "held must",
+            "of held"),
+        Arguments.of(-40_000, none, new long[] {43_000, 43_000}, 1, "trim_w must", "trim_w is"));
+  }
+
+  /** The setpoint is 3,000 W. {@code held} is checked last, so its error shows valid sums. */
+  @ParameterizedTest
+  @MethodSource("listInvalidTerms")
+  void rejectsInvalidTerms(
+      long levelWatts,
+      long[] releasedWatts,
+      long[] trimWatts,
+      int heldBitmap,
+      String javaMessage,
+      String pythonMessage) {
+    entries.clear();
+    journals = WorkedExamples.startJournals(Ruleset.createDefault(2, 60), entries::add);
+    journals.advanceTime(journals.getPeriodStartMillis(PERIOD));
+    journals.useCurrentEntryTypes();
+    RegionSplit split = SyntheticJournals.splitLevels(0, 3000, 3000);
+    journals.appendInstruction(
+        "trimmed",
+        0,
+        journals.getTimeMillis(),
+        ONE_MINUTE,
+        List.of(
+            new RegionSplit(
+                0,
+                new long[] {levelWatts, levelWatts},
+                split.columnIndexes(),
+                split.columns(),
+                releasedWatts,
+                trimWatts,
+                new byte[] {(byte) heldBitmap})));
+    assertRejected(javaMessage, pythonMessage);
   }
 
   @Test
@@ -170,7 +218,8 @@ class InvalidJournalTest {
         Arguments.of(
             new RatingRestatement(CALLER, 0, new int[] {9000}, new int[] {9000}), noRestatement),
         Arguments.of(
-            new Cancellation("a", CALLER, Digest.ZERO, 0, "b", 1, List.of(), List.of()),
+            new Cancellation(
+                "a", CALLER, Digest.ZERO, 0, "b", 1, List.of(), List.of(), Optional.empty()),
             "type 44 needs a /2 ruleset"));
   }
 

@@ -95,7 +95,8 @@ class SpanAuditTest {
             "unused",
             unusedIndex,
             List.of(),
-            List.of()));
+            List.of(),
+            Optional.empty()));
     signReceipt("cancel", lastHeader.index(), request.computeDigest());
     journals.sealPeriods(PERIOD + 1);
     appendInstruction("inserted", "operator:aggregator", 9000, 150);
@@ -454,7 +455,8 @@ class SpanAuditTest {
             List.of(SyntheticJournals.splitLevels(0, request.totalWatts())));
     long index =
         journals.appendEntry(
-            new SpanInstruction(instruction, new int[0], new long[0], new int[0], List.of()));
+            new SpanInstruction(
+                instruction, new int[0], new long[0], new int[0], List.of(), Optional.empty()));
     signReceipt(instructionId, index, request.computeDigest());
     return index;
   }

@@ -11,7 +11,6 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
-import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -340,17 +339,13 @@ public final class ResplitPlanner {
               : 0;
       trimWatts[point] = splitWatts + shortfallWatts[point] - remaining.watts()[point];
     }
-    var resplit =
+    log.appendEntry(
         new Resplit(
             level.instructionIndex(),
             remaining.startMillis(),
             remaining.offsetsMillis(),
             shortfallWatts,
-            split);
-    log.appendEntry(
-        Arrays.stream(trimWatts).allMatch(watts -> watts == 0)
-            ? resplit
-            : new TrimmedResplit(resplit, trimWatts),
+            split.withTerms(new long[0], trimWatts)),
         timeMillis);
   }
 }

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.split;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.Map;
 import java.util.TreeMap;
@@ -123,6 +124,6 @@ final class TrimController {
         : Math.clamp(
             (1000 * commandedWatts + deliveredWatts / 2) / deliveredWatts - 1000,
             TrimmedResplit.MIN_TRIM_THOUSANDTHS,
-            TrimmedResplit.MAX_TRIM_THOUSANDTHS);
+            RegionSplit.MAX_TRIM_THOUSANDTHS);
   }
 }

@@ -231,7 +231,7 @@ public final class BundleReader {
           availability
               .regions()
               .forEach(region -> slowLinks.applyAvailability(header.timeMillis(), region));
-      case TrimmedResplit trimmed -> addEntry(header, trimmed.resplit());
+      case TrimmedResplit trimmed -> addEntry(header, trimmed.findResplit().orElseThrow());
       case SparseDeliveryEntry delivery ->
           delivery.regions().forEach(region -> addDelivery(region.delivery()));
       case DeliveryEntry delivery -> delivery.regions().forEach(this::addDelivery);
@@ -261,11 +261,19 @@ public final class BundleReader {
             regionIds.get(split.regionIndex()),
             initialWatts,
             decodedColumns.get(columnIndexes[columnIndexes.length - 2]),
-            split.sumSetpoints(),
+            sumLevels(split),
             nonZero,
             varying,
             new BitSet(),
             new BitSet()));
+  }
+
+  /** Returns the level that the setpoints themselves, and the terms, give at each point. */
+  private static long[] sumLevels(RegionSplit split) {
+    long[] watts = split.sumSetpoints();
+    Arrays.setAll(
+        watts, point -> watts[point] + split.getReleasedWatts(point) - split.getTrimWatts(point));
+    return watts;
   }
 
   /** In a closing record, a setpoint that is neither applied nor unconfirmed was not applied. */

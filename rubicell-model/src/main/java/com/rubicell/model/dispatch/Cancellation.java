@@ -1,7 +1,9 @@
 package com.rubicell.model.dispatch;
 
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Ends the spans of one instruction at the entry's time.
@@ -11,6 +13,7 @@ import java.util.List;
  * @param stops setpoints of 0 W for {@link InstructionRequest#CEASE_DURATION_MILLIS}, in the
  *     regions where the target was in force. They name the target as their instruction.
  * @param atRisk the bookings whose missing energy this cancellation increases
+ * @param clientSequence the request's position among those of its client
  */
 public record Cancellation(
     String instructionId,
@@ -20,7 +23,8 @@ public record Cancellation(
     String targetId,
     long targetIndex,
     List<RegionSplit> stops,
-    List<EnergyDeficit> atRisk)
+    List<EnergyDeficit> atRisk,
+    @Since(6) Optional<ClientSequence> clientSequence)
     implements DispatchEntry {
   public Cancellation {
     Fields.requireIdentifier("instruction_id", instructionId);

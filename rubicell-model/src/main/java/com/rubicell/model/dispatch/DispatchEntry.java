@@ -5,6 +5,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.RecordCodec;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
@@ -85,7 +86,7 @@ public sealed interface DispatchEntry
 
   /** Throws for a type that a peer may not know yet; see {@link FormatVersion#COMMON}. */
   default byte[] encode() {
-    return encodeAs(getClass(), this);
+    return DispatchEntryType.forPayload(this).encodePayload(this);
   }
 
   /**
@@ -108,7 +109,7 @@ public sealed interface DispatchEntry
                             + header.index()
                             + " has the unknown type "
                             + header.type()))
-            .decodePayload(entry.payload());
+            .decodePayload(ByteBuffer.wrap(entry.payload()));
     if (payload.getHeaderPeriod() != header.period()) {
       throw new FormatException(
           "the header period of dispatch entry "
@@ -119,9 +120,5 @@ public sealed interface DispatchEntry
               + header.period());
     }
     return Optional.of(payload);
-  }
-
-  private static <T> byte[] encodeAs(Class<T> type, DispatchEntry payload) {
-    return RecordCodec.of(type, FormatVersion.COMMON).encode(type.cast(payload));
   }
 }

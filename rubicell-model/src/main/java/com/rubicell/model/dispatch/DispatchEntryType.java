@@ -1,10 +1,14 @@
 package com.rubicell.model.dispatch;
 
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.RecordCodec;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /** The header type of each dispatch entry. A released number and its layout never change. */
@@ -17,8 +21,8 @@ public enum DispatchEntryType {
   RATING_CHANGE(21, RatingChange.class),
   BATTERY_EXCLUSION(22, BatteryExclusion.class),
   FLEET_IMPORT_PART(23, Version1FleetImportPart.class),
-  INSTRUCTION(24, Instruction.class),
-  RESPLIT(25, Resplit.class),
+  INSTRUCTION(24, Instruction.class, 5),
+  RESPLIT(25, Resplit.class, 5),
   REFUSAL(26, Refusal.class),
   REFUSED_ATTEMPTS(27, RefusedAttempts.class),
   AVAILABILITY(28, AvailabilityEntry.class),
@@ -36,9 +40,12 @@ public enum DispatchEntryType {
   SHARD_ADDITION(40, ShardAddition.class),
   REVISION_REQUEST(41, RevisionRequest.class),
   FLEET_IMPORT_END(42, FleetImportEnd.class),
-  SPAN_INSTRUCTION(43, SpanInstruction.class),
-  CANCELLATION(44, Cancellation.class),
+  SPAN_INSTRUCTION(43, SpanInstruction.class, 5),
+  CANCELLATION(44, Cancellation.class, 5),
   OVERTAKE(45, Overtake.class),
+  INSTRUCTION_WITH_TERMS(47, SpanInstruction.class),
+  RESPLIT_WITH_TERMS(48, Resplit.class),
+  CANCELLATION_WITH_SEQUENCE(49, Cancellation.class),
   RULESET_WITHDRAWAL(50, RulesetWithdrawal.class),
   RATING_RESTATEMENT(51, RatingRestatement.class),
   SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class),
@@ -46,7 +53,7 @@ public enum DispatchEntryType {
   MEASURED_BASELINE(55, MeasuredBaseline.class),
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
-  TRIMMED_RESPLIT(59, TrimmedResplit.class),
+  TRIMMED_RESPLIT(59, TrimmedResplit.class, 5),
   FLEET_IMPORT_PART_WITH_RESERVES(60, FleetImportPart.class),
   RESERVE_CHANGE(61, ReserveChange.class),
   EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
@@ -62,12 +69,24 @@ public enum DispatchEntryType {
           .collect(Collectors.toUnmodifiableMap(type -> type.number, type -> type));
   private static final Map<Class<?>, DispatchEntryType> BY_CLASS =
       Arrays.stream(values())
-          .collect(Collectors.toUnmodifiableMap(type -> type.payloadClass, type -> type));
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  type -> type.payloadClass,
+                  type -> type,
+                  BinaryOperator.maxBy(Comparator.comparingInt(type -> type.formatVersion))));
 
   private final int number;
   private final Class<? extends DispatchEntry> payloadClass;
 
+  /** Selects the components of the payload. Of two types with one class, the later is written. */
+  private final int formatVersion;
+
   DispatchEntryType(int number, Class<? extends DispatchEntry> payloadClass) {
+    this(number, payloadClass, FormatVersion.COMMON);
+  }
+
+  DispatchEntryType(int number, Class<? extends DispatchEntry> payloadClass, int formatVersion) {
+    this.formatVersion = formatVersion;
     this.number = number;
     this.payloadClass = payloadClass;
   }
@@ -90,7 +109,10 @@ public enum DispatchEntryType {
    */
   public boolean matchesHeaderType(int headerType) {
     return headerType == number
-        || findByNumber(headerType).filter(type -> type.getBaseType() == this).isPresent();
+        || findByNumber(headerType)
+            .filter(type -> type.getBaseType() != type)
+            .filter(type -> matchesHeaderType(type.getBaseType().number))
+            .isPresent();
   }
 
   private DispatchEntryType getBaseType() {
@@ -99,7 +121,9 @@ public enum DispatchEntryType {
       case RULESET_WITHDRAWAL -> RULESET;
       case EXCLUSION_BY_ID, EXCLUSION_EXPIRY -> BATTERY_EXCLUSION;
       case SPAN_INSTRUCTION, CANCELLATION -> INSTRUCTION;
-      case TRIMMED_RESPLIT -> RESPLIT;
+      case INSTRUCTION_WITH_TERMS -> SPAN_INSTRUCTION;
+      case CANCELLATION_WITH_SEQUENCE -> CANCELLATION;
+      case TRIMMED_RESPLIT, RESPLIT_WITH_TERMS -> RESPLIT;
       case SPARSE_DELIVERY -> DELIVERY;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
       case CARRIED_PRICES, BID_OFFER_LADDERS -> BID_OFFER_PRICES;
@@ -113,7 +137,16 @@ public enum DispatchEntryType {
     return type.isAssignableFrom(payloadClass);
   }
 
-  DispatchEntry decodePayload(byte[] payload) {
-    return RecordCodec.of(payloadClass).decode(payload);
+  public DispatchEntry decodePayload(ByteBuffer payload) {
+    return RecordCodec.of(payloadClass, formatVersion).decode(payload);
+  }
+
+  /** Omits the components that were added to the payload's class after this type's release. */
+  public byte[] encodePayload(DispatchEntry payload) {
+    return encodeAs(payloadClass, payload);
+  }
+
+  private <T> byte[] encodeAs(Class<T> type, DispatchEntry payload) {
+    return RecordCodec.of(type, formatVersion).encode(type.cast(payload));
   }
 }

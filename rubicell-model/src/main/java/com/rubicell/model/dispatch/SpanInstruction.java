@@ -1,5 +1,6 @@
 package com.rubicell.model.dispatch;
 
+import com.rubicell.protocol.Since;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -16,13 +17,15 @@ import java.util.stream.IntStream;
  * @param skippedRegionIndexes the regions of a cease that had accepted an instruction issued later,
  *     and that it leaves unchanged
  * @param atRisk the bookings whose missing energy this instruction increases
+ * @param clientSequence the request's position among those of its client
  */
 public record SpanInstruction(
     Instruction instruction,
     int[] requestedOffsetsMillis,
     long[] requestedTotalWatts,
     int[] skippedRegionIndexes,
-    List<EnergyDeficit> atRisk)
+    List<EnergyDeficit> atRisk,
+    @Since(6) Optional<ClientSequence> clientSequence)
     implements DispatchEntry {
   public SpanInstruction {
     boolean isCease = isCease(instruction, requestedOffsetsMillis);
@@ -32,6 +35,9 @@ public record SpanInstruction(
         "requestedTotalWatts.length", requestedTotalWatts.length, requestedOffsetsMillis.length);
     if (isCease) {
       Fields.requireRange("start_at_ms", statedStartMillis, Long.MIN_VALUE, startMillis);
+      if (instruction.regions().stream().anyMatch(RegionSplit::hasTerms)) {
+        throw new IllegalArgumentException("a cease must have no released_w, trim_w or held");
+      }
     } else if (requestedOffsetsMillis.length == 0) {
       Fields.requireEqual("start_at_ms", statedStartMillis, startMillis);
     } else {
@@ -57,7 +63,8 @@ public record SpanInstruction(
 
   /** Wraps an instruction that is carried out exactly as requested, and puts nothing at risk. */
   public static SpanInstruction of(Instruction instruction) {
-    return new SpanInstruction(instruction, new int[0], new long[0], new int[0], List.of());
+    return new SpanInstruction(
+        instruction, new int[0], new long[0], new int[0], List.of(), Optional.empty());
   }
 
   @Override

@@ -3,15 +3,14 @@ package com.rubicell.model.dispatch;
 import java.util.Optional;
 
 /**
- * A re-split that asks for more or less than the accepted level, so that the batteries deliver it.
+ * The form of a {@link Resplit} with a trim up to format version 5. No leader writes it.
  *
- * @param trimWatts by point, the level of the split plus its shortfall, minus the accepted level
+ * @param resplit has the sums of its setpoints as its level
+ * @param trimWatts by point, those sums plus the shortfall, minus the accepted level
  */
 public record TrimmedResplit(Resplit resplit, long[] trimWatts) implements DispatchEntry {
-  /** The bounds of a trim, in thousandths of the accepted level. */
+  /** The lower bound of a trim, in thousandths of the accepted level. */
   public static final int MIN_TRIM_THOUSANDTHS = -50;
-
-  public static final int MAX_TRIM_THOUSANDTHS = 700;
 
   public TrimmedResplit {
     Fields.requireEqual("trimWatts.length", trimWatts.length, resplit.shortfallWatts().length);
@@ -19,6 +18,12 @@ public record TrimmedResplit(Resplit resplit, long[] trimWatts) implements Dispa
 
   @Override
   public Optional<Resplit> findResplit() {
-    return Optional.of(resplit);
+    return Optional.of(
+        new Resplit(
+            resplit.instructionIndex(),
+            resplit.startMillis(),
+            resplit.pointOffsetsMillis(),
+            resplit.shortfallWatts(),
+            resplit.split().withTerms(new long[0], trimWatts)));
   }
 }

@@ -289,6 +289,7 @@ final class DispatchGapEditor {
         cancellation.targetId(),
         cancellation.targetIndex(),
         List.of(),
-        List.of());
+        List.of(),
+        cancellation.clientSequence());
   }
 }

@@ -141,7 +141,8 @@ class RestoreGapSpansTest extends RestoreFixture {
             "running",
             RUNNING_INDEX,
             List.of(createSplit(0, 0)),
-            List.of()));
+            List.of(),
+            Optional.empty()));
 
     RestoreReport report = restoreWithGap();
 

@@ -14,7 +14,6 @@ import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
-import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInput;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.CarriedState;
@@ -132,20 +131,11 @@ final class DispatchReplay {
         chunk,
         (header, buffer) -> {
           ByteBuffer payload = ByteBuffer.wrap(buffer, 0, header.payloadLength());
-          if (header.type() == DispatchEntryType.SPAN_INSTRUCTION.getNumber()) {
-            SpanInstruction entry = RecordCodec.of(SpanInstruction.class).decode(payload);
-            var checked =
-                new SpanInstruction(
-                    checkAndDropSetpoints(entry.instruction()),
-                    entry.requestedOffsetsMillis(),
-                    entry.requestedTotalWatts(),
-                    entry.skippedRegionIndexes(),
-                    List.of());
-            entries.add(new DecodedEntry(new Entry(header, NO_BYTES), checked));
-          } else if (header.type() == DispatchEntryType.INSTRUCTION.getNumber()) {
-            Instruction checked =
-                checkAndDropSetpoints(RecordCodec.of(Instruction.class).decode(payload));
-            entries.add(new DecodedEntry(new Entry(header, NO_BYTES), checked));
+          if (DispatchEntryType.INSTRUCTION.matchesHeaderType(header.type())) {
+            DispatchEntry entry =
+                DispatchEntryType.findByNumber(header.type()).orElseThrow().decodePayload(payload);
+            entries.add(
+                new DecodedEntry(new Entry(header, NO_BYTES), checkAndDropSetpoints(entry)));
           } else if (CarriedState.isAffectedBy(header.type())
               || header.type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
             var entry = new Entry(header, Arrays.copyOf(buffer, header.payloadLength()));
@@ -156,18 +146,38 @@ final class DispatchReplay {
   }
 
   /** Setpoints are most of a range's bytes, and nothing needs them once their sums are checked. */
-  private static Instruction checkAndDropSetpoints(Instruction instruction) {
+  private static DispatchEntry checkAndDropSetpoints(DispatchEntry entry) {
+    return switch (entry) {
+      case Instruction instruction -> checkInstructionSums(instruction);
+      case SpanInstruction span ->
+          new SpanInstruction(
+              checkInstructionSums(span.instruction()),
+              span.requestedOffsetsMillis(),
+              span.requestedTotalWatts(),
+              span.skippedRegionIndexes(),
+              List.of(),
+              span.clientSequence());
+      default -> entry;
+    };
+  }
+
+  private static Instruction checkInstructionSums(Instruction instruction) {
     long[] totalWatts = new long[instruction.totalWatts().length];
     var regions = new ArrayList<RegionSplit>();
     for (RegionSplit split : instruction.regions()) {
       long[] levelWatts = split.levelWatts();
-      checkSums("setpoints of a region", split.sumSetpoints(), levelWatts);
+      split
+          .findViolation()
+          .ifPresent(
+              violation -> {
+                throw new IllegalArgumentException(violation);
+              });
       Arrays.setAll(totalWatts, point -> Math.addExact(totalWatts[point], levelWatts[point]));
       regions.add(
           new RegionSplit(
               split.regionIndex(), levelWatts, new byte[levelWatts.length], List.of(NO_BYTES)));
     }
-    checkSums("levels of the regions", totalWatts, instruction.totalWatts());
+    checkTotals(totalWatts, instruction.totalWatts());
     return new Instruction(
         instruction.instructionId(),
         instruction.caller(),
@@ -182,13 +192,12 @@ final class DispatchReplay {
         regions);
   }
 
-  private static void checkSums(String termsName, long[] sums, long[] expectedSums) {
+  private static void checkTotals(long[] sums, long[] expectedSums) {
     if (!Arrays.equals(sums, expectedSums)) {
       throw new IllegalArgumentException(
           String.format(
               Locale.ROOT,
-              "the %s sum to %s W, but the instruction states %s W",
-              termsName,
+              "the levels of the regions sum to %s W, but the instruction states %s W",
               Arrays.toString(sums),
               Arrays.toString(expectedSums)));
     }

@@ -36,12 +36,6 @@ import org.jspecify.annotations.Nullable;
  * entry, and each instruction its receipt. It collects every difference. Not thread-safe.
  */
 public final class ReceiptAudit {
-  private static final Set<Integer> ACKNOWLEDGED_TYPES =
-      Set.of(
-          DispatchEntryType.INSTRUCTION.getNumber(),
-          DispatchEntryType.SPAN_INSTRUCTION.getNumber(),
-          DispatchEntryType.CANCELLATION.getNumber());
-
   private final Map<Long, List<Receipt>> receiptsByIndex;
   private final Set<Receipt> foundReceipts = new HashSet<>();
   private final Map<Receipt, String> mismatchByReceipt = new LinkedHashMap<>();
@@ -132,7 +126,7 @@ public final class ReceiptAudit {
   private void compareHeader(EntryHeader header) {
     for (Receipt receipt : listReceipts(header.index())) {
       compareField(receipt, "entry hash", receipt.entryHash(), header.computeHash());
-      if (!ACKNOWLEDGED_TYPES.contains(header.type())) {
+      if (!DispatchEntryType.INSTRUCTION.matchesHeaderType(header.type())) {
         recordOmission(receipt, "an instruction", "type " + header.type());
       }
     }
@@ -145,7 +139,7 @@ public final class ReceiptAudit {
   private void compareEntry(Entry entry, PeriodFleet fleet) {
     EntryHeader header = entry.header();
     compareHeader(header);
-    if (!ACKNOWLEDGED_TYPES.contains(header.type())) {
+    if (!DispatchEntryType.INSTRUCTION.matchesHeaderType(header.type())) {
       return;
     }
     DispatchEntry payload = DispatchEntry.decode(entry).orElseThrow();

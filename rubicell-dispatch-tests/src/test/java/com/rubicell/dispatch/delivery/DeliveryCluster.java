@@ -89,7 +89,7 @@ public final class DeliveryCluster {
 
   /** Returns the journaled state without its link class. */
   byte getAvailability(int batteryIndex) {
-    return RegionAvailability.markAvoided(
+    return RegionAvailability.markDeprioritized(
         awaitLeader().getAvailability(batteryIndex / regionSize)[batteryIndex % regionSize]);
   }
 

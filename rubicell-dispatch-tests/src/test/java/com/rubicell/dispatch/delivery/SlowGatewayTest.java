@@ -26,10 +26,10 @@ class SlowGatewayTest {
   }
 
   @Test
-  void batteriesOfACutOffGatewayAreAvoidedAndThenOffline() {
+  void batteriesOfACutOffGatewayAreDeprioritizedAndThenOffline() {
     network.isolateNodes(List.of(gateway.getNodeId()));
-    assertStatesAfter(800, "avoided preferred avoided preferred");
-    assertStatesAfter(4_700, "avoided preferred avoided preferred");
+    assertStatesAfter(800, "deprioritized preferred deprioritized preferred");
+    assertStatesAfter(4_700, "deprioritized preferred deprioritized preferred");
     assertStatesAfter(1_000, "offline preferred offline preferred");
     network.unblockAllLinks();
     assertStatesAfter(1_000, "preferred preferred preferred preferred");
@@ -41,8 +41,8 @@ class SlowGatewayTest {
     network.isolateNodes(List.of(gateway.getNodeId()));
     cluster.runForMillis(failoverMillis);
     cluster.awaitLeader().environment.pause();
-    assertStatesAfter(1_000, "avoided preferred avoided preferred");
-    assertStatesAfter(3_500, "avoided preferred avoided preferred");
+    assertStatesAfter(1_000, "deprioritized preferred deprioritized preferred");
+    assertStatesAfter(3_500, "deprioritized preferred deprioritized preferred");
     assertStatesAfter(2_000, "offline preferred offline preferred");
   }
 
@@ -57,7 +57,7 @@ class SlowGatewayTest {
         assertStatesAfter(
             0,
             cycle < 7
-                ? "avoided preferred avoided preferred"
+                ? "deprioritized preferred deprioritized preferred"
                 : "offline preferred offline preferred");
       }
     }
@@ -65,10 +65,10 @@ class SlowGatewayTest {
   }
 
   @Test
-  void slowGatewayIsAvoidedButStillServesShortLinks() {
+  void slowGatewayIsDeprioritizedButStillServesShortLinks() {
     delayNode(gateway.getNodeId(), 140);
-    assertStatesAfter(1_000, "avoided preferred avoided preferred");
-    assertStatesAfter(10_000, "avoided preferred avoided preferred");
+    assertStatesAfter(1_000, "deprioritized preferred deprioritized preferred");
+    assertStatesAfter(10_000, "deprioritized preferred deprioritized preferred");
     cluster.submitInstruction(0, 1_000);
     cluster.runForMillis(500);
     cluster.assertRegionFollows(0, 1_000);
@@ -83,7 +83,7 @@ class SlowGatewayTest {
 
     cluster.gateways.forEach(each -> delayNode(each.environment.getNodeId(), 35));
     DeliveryCluster.SETTINGS.getDispatchReplicas().forEach(replica -> delayNode(replica, 35));
-    assertStatesAfter(2_500, "preferred preferred preferred avoided");
+    assertStatesAfter(2_500, "preferred preferred preferred deprioritized");
     assertStatesAfter(6_000, "preferred preferred preferred slow_link");
     cluster.submitInstruction(1, 1_000);
     cluster.runForMillis(20_000);
@@ -132,10 +132,10 @@ class SlowGatewayTest {
   }
 
   @Test
-  void silentBatteryIsAvoidedUntilItIsOffline() {
+  void silentBatteryIsDeprioritizedUntilItIsOffline() {
     cluster.batteries.get(2).isReachable = false;
-    assertStatesAfter(1_700, "preferred preferred avoided preferred");
-    assertStatesAfter(2_000, "preferred preferred avoided preferred");
+    assertStatesAfter(1_700, "preferred preferred deprioritized preferred");
+    assertStatesAfter(2_000, "preferred preferred deprioritized preferred");
     assertStatesAfter(2_600, "preferred preferred offline preferred");
   }
 
@@ -164,8 +164,8 @@ class SlowGatewayTest {
     if (!RegionAvailability.isAvailable(state)) {
       return List.of("offline", "slow_link").get(state);
     }
-    return RegionAvailability.getLinkClass(state) == RegionAvailability.AVOIDED_LINK_CLASS
-        ? "avoided"
+    return RegionAvailability.getLinkClass(state) == RegionAvailability.DEPRIORITIZED_LINK_CLASS
+        ? "deprioritized"
         : "preferred";
   }
 }

@@ -185,13 +185,13 @@ final class SparseDeliveryTest {
       cluster.runForMillis(50);
       assertTrue(
           RegionAvailability.getLinkClass(cluster.awaitLeader().getAvailability(0)[0])
-              > RegionAvailability.AVOIDED_LINK_CLASS,
+              > RegionAvailability.DEPRIORITIZED_LINK_CLASS,
           "millis=" + millis);
     }
   }
 
   @Test
-  void singleSilentBatteryIsAvoidedOneStatusLaterThanMany() {
+  void singleSilentBatteryIsDeprioritizedOneStatusLaterThanMany() {
     var large = new DeliveryCluster(1, 200, 40);
     large.runForMillis(10_000);
     // The first battery is alone in its region, and the whole second region falls silent.
@@ -201,14 +201,15 @@ final class SparseDeliveryTest {
     large.runForMillis(1400);
     assertTrue(
         RegionAvailability.getLinkClass(large.awaitLeader().getAvailability(0)[0])
-            > RegionAvailability.AVOIDED_LINK_CLASS);
+            > RegionAvailability.DEPRIORITIZED_LINK_CLASS);
     large.runForMillis(400);
     for (byte state : Arrays.copyOf(large.awaitLeader().getAvailability(1), large.regionSize)) {
-      assertEquals(RegionAvailability.AVOIDED_LINK_CLASS, RegionAvailability.getLinkClass(state));
+      assertEquals(
+          RegionAvailability.DEPRIORITIZED_LINK_CLASS, RegionAvailability.getLinkClass(state));
     }
     large.runForMillis(1000);
     assertEquals(
-        RegionAvailability.AVOIDED_LINK_CLASS,
+        RegionAvailability.DEPRIORITIZED_LINK_CLASS,
         RegionAvailability.getLinkClass(large.awaitLeader().getAvailability(0)[0]));
   }
 

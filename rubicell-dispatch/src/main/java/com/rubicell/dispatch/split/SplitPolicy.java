@@ -28,7 +28,7 @@ public record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
     // A battery that cannot be reached holds its setpoint, but would never learn of a new level.
     int minLinkClass =
         !isNewLevel
-            ? RegionAvailability.AVOIDED_LINK_CLASS
+            ? RegionAvailability.DEPRIORITIZED_LINK_CLASS
             : isFrequent ? RegionAvailability.MARGINAL_LINK_CLASS : MIN_PREFERRED_LINK_CLASS;
     return new SetpointColumn(
         capacity, presentWatts, capacity.computeTargets(minLinkClass, FULL_LOAD));

@@ -10,11 +10,13 @@ import java.util.Arrays;
  * A gateway's monotonic time in whole milliseconds, its grant, and its estimates of journal time.
  */
 final class GatewayClock {
-  /** Grants' round trips are kept by interval, for {@link DeliveryTiming#AVOIDANCE_MILLIS}. */
+  /**
+   * Grants' round trips are kept by interval, for {@link DeliveryTiming#DEPRIORITIZATION_MILLIS}.
+   */
   private static final int INTERVAL_MILLIS = 500;
 
   private final int[] minRoundTripsMillis =
-      new int[DeliveryTiming.AVOIDANCE_MILLIS / INTERVAL_MILLIS];
+      new int[DeliveryTiming.DEPRIORITIZATION_MILLIS / INTERVAL_MILLIS];
   private final Environment environment;
   private final long originNanos;
   private final int windowMillis;
@@ -93,7 +95,7 @@ final class GatewayClock {
     return windowMillis - minRoundTripsMillis[0];
   }
 
-  /** As {@link #getRecentWindowMillis}, over {@link DeliveryTiming#AVOIDANCE_MILLIS}. */
+  /** As {@link #getRecentWindowMillis}, over {@link DeliveryTiming#DEPRIORITIZATION_MILLIS}. */
   int getLastingWindowMillis() {
     return windowMillis - lastingRoundTripMillis;
   }

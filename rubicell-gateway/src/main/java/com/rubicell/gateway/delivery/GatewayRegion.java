@@ -122,10 +122,10 @@ final class GatewayRegion {
   }
 
   /**
-   * Makes splits avoid the batteries that have just fallen silent. Unless many have, each must miss
-   * a second status: a needless stop on a long link delays the region's next acknowledgement.
+   * Deprioritizes the batteries that have just fallen silent. Unless many have, each must miss a
+   * second status: a needless stop on a long link delays the region's next acknowledgement.
    */
-  void avoidOverdueBatteries(long inputMillis) {
+  void deprioritizeOverdueBatteries(long inputMillis) {
     long lateCount =
         attachedOffsets.stream()
             .filter(offset -> (int) inputMillis - statusDeadlinesMillis[offset] > 0)
@@ -146,8 +146,8 @@ final class GatewayRegion {
       if (assignedOffsets.get(offset)) {
         idleOffsets.clear(offset);
       }
-      if (getLinkClass(offset) > RegionAvailability.AVOIDED_LINK_CLASS) {
-        stateByOffset[offset] = RegionAvailability.markAvoided(stateByOffset[offset]);
+      if (getLinkClass(offset) > RegionAvailability.DEPRIORITIZED_LINK_CLASS) {
+        stateByOffset[offset] = RegionAvailability.markDeprioritized(stateByOffset[offset]);
         hasRosterChanged = true;
       }
     }
@@ -175,10 +175,10 @@ final class GatewayRegion {
     hasRosterChanged = true;
   }
 
-  /** Keeps a removed battery in the roster, as avoided, while it moves to another gateway. */
+  /** Keeps a removed battery in the roster, as deprioritized, while it moves to another gateway. */
   void startHandover(int offset, long nowMillis) {
     if (RegionAvailability.isAvailable(stateByOffset[offset])) {
-      stateByOffset[offset] = RegionAvailability.markAvoided(stateByOffset[offset]);
+      stateByOffset[offset] = RegionAvailability.markDeprioritized(stateByOffset[offset]);
       rosterOffsets.set(offset);
       handovers.addLast(new Handover(offset, nowMillis + HANDOVER_MILLIS));
     }

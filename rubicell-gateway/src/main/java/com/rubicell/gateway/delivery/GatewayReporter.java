@@ -151,7 +151,7 @@ final class GatewayReporter {
   private void finishTick() {
     for (GatewayRegion region : regions) {
       region.expireHandovers(clock.getNowMillis());
-      region.avoidOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
+      region.deprioritizeOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
       if (isScanDue(region) || region.hasRosterChanged) {
         getScan(region).updateRoster(nextSequence);
       }

@@ -139,7 +139,7 @@ final class RegionScan {
     }
     return roundTripMillis > clock.getRecentWindowMillis()
             || region.isStatusOverdue(session.offset, inputMillis)
-        ? RegionAvailability.markAvoided(state)
+        ? RegionAvailability.markDeprioritized(state)
         : state;
   }
 }

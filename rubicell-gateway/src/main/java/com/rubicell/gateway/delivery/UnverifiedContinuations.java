@@ -8,7 +8,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryTiming;
  */
 final class UnverifiedContinuations {
   /** A battery that sends no status for this long is offline. */
-  private static final int TIMEOUT_MILLIS = DeliveryTiming.AVOIDANCE_MILLIS;
+  private static final int TIMEOUT_MILLIS = DeliveryTiming.DEPRIORITIZATION_MILLIS;
 
   private final GatewayRegion region;
   private final int offset;

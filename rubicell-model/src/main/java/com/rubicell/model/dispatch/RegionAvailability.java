@@ -22,7 +22,7 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
   public static final int CHARGE_LEVEL_COUNT = 16;
 
   /** The link class of a battery whose gateway cannot send. It still counts as capacity. */
-  public static final int AVOIDED_LINK_CLASS = 1;
+  public static final int DEPRIORITIZED_LINK_CLASS = 1;
 
   /** The link class of an unmeasured link, or of one on which setpoints often expire. */
   public static final int MARGINAL_LINK_CLASS = 2;
@@ -78,8 +78,10 @@ public record RegionAvailability(int regionIndex, int[] offsets, byte[] states) 
   }
 
   /** Returns the state that a battery has while its gateway cannot send. */
-  public static byte markAvoided(byte state) {
-    return isAvailable(state) ? createState(AVOIDED_LINK_CLASS, getChargeLevel(state)) : state;
+  public static byte markDeprioritized(byte state) {
+    return isAvailable(state)
+        ? createState(DEPRIORITIZED_LINK_CLASS, getChargeLevel(state))
+        : state;
   }
 
   /** Returns the state that counts when two gateways report one battery. */

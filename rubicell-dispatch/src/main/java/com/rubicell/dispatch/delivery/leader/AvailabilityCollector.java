@@ -39,17 +39,18 @@ final class AvailabilityCollector {
     /** A gateway's first roster is on its way. */
     KEEP,
     /** A gateway whose roster is unknown cannot send. */
-    AVOID,
+    DEPRIORITIZE,
     /** The previous leader may have just deregistered the battery's gateway. */
-    OFFLINE_UNLESS_AVOIDED,
+    OFFLINE_UNLESS_DEPRIORITIZED,
     OFFLINE;
 
     byte computeState(byte journaledState) {
       return switch (this) {
         case KEEP -> journaledState;
-        case AVOID -> RegionAvailability.markAvoided(journaledState);
-        case OFFLINE_UNLESS_AVOIDED ->
-            RegionAvailability.getLinkClass(journaledState) == RegionAvailability.AVOIDED_LINK_CLASS
+        case DEPRIORITIZE -> RegionAvailability.markDeprioritized(journaledState);
+        case OFFLINE_UNLESS_DEPRIORITIZED ->
+            RegionAvailability.getLinkClass(journaledState)
+                    == RegionAvailability.DEPRIORITIZED_LINK_CLASS
                 ? journaledState
                 : RegionAvailability.OFFLINE;
         case OFFLINE -> RegionAvailability.OFFLINE;
@@ -133,10 +134,10 @@ final class AvailabilityCollector {
     if (unreported.contains(Service.NORMAL)) {
       return AbsenceRule.KEEP;
     }
-    if (unreported.contains(Service.AVOIDED)) {
-      return AbsenceRule.AVOID;
+    if (unreported.contains(Service.DEPRIORITIZED)) {
+      return AbsenceRule.DEPRIORITIZE;
     }
-    return isNewLeader ? AbsenceRule.OFFLINE_UNLESS_AVOIDED : AbsenceRule.OFFLINE;
+    return isNewLeader ? AbsenceRule.OFFLINE_UNLESS_DEPRIORITIZED : AbsenceRule.OFFLINE;
   }
 
   private MergedRosters mergeRosters(int regionIndex, Collection<GatewayFeed> feeds) {
@@ -147,7 +148,7 @@ final class AvailabilityCollector {
       if (feed.getService() == Service.FAILED) {
         continue;
       }
-      boolean isAvoided = feed.getService() == Service.AVOIDED;
+      boolean isDeprioritized = feed.getService() == Service.DEPRIORITIZED;
       RegionRoster roster = feed.getRoster(regionIndex);
       int[] offsets = roster.offsets();
       for (int i = 0; i < offsets.length && offsets[i] < states.length; i++) {
@@ -159,8 +160,8 @@ final class AvailabilityCollector {
         states[offset] =
             RegionAvailability.selectBetter(
                 states[offset],
-                isAvoided
-                    ? RegionAvailability.markAvoided(roster.states()[i])
+                isDeprioritized
+                    ? RegionAvailability.markDeprioritized(roster.states()[i])
                     : roster.states()[i]);
       }
     }

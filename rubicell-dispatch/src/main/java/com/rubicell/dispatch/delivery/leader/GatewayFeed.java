@@ -35,7 +35,7 @@ final class GatewayFeed {
   enum Service {
     NORMAL,
     /** It has no grants, or much later ones than another gateway. Splits prefer other batteries. */
-    AVOIDED,
+    DEPRIORITIZED,
     /** It has been unable to send for so long that its batteries are no capacity. */
     FAILED
   }
@@ -100,8 +100,8 @@ final class GatewayFeed {
       Environment environment,
       ClusterSettings settings) {
 
-    usableGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
-    promptGrants = new OutageDetector(settings, DeliveryTiming.AVOIDANCE_MILLIS);
+    usableGrants = new OutageDetector(settings, DeliveryTiming.DEPRIORITIZATION_MILLIS);
+    promptGrants = new OutageDetector(settings, DeliveryTiming.DEPRIORITIZATION_MILLIS);
     windowMillis = settings.deliveryWindowMillis();
     this.key = key;
     this.state = state;
@@ -134,9 +134,9 @@ final class GatewayFeed {
   /**
    * Returns whether the tick has changed {@link #getService}.
    *
-   * @param avoidanceMillis the length of an outage from which the service has failed
+   * @param deprioritizationMillis the length of an outage from which the service has failed
    */
-  boolean recordTick(int tickMillis, int avoidanceMillis) {
+  boolean recordTick(int tickMillis, int deprioritizationMillis) {
     Service previous = getService();
     silentTickCount++;
     summaryAgeMillis += tickMillis;
@@ -146,7 +146,7 @@ final class GatewayFeed {
         usableGrants.hasFailed()
             && (hasFailed
                 || (usableGrants.isTimedOut()
-                    && usableGrants.getOutageMillis() >= avoidanceMillis));
+                    && usableGrants.getOutageMillis() >= deprioritizationMillis));
     return getService() != previous;
   }
 
@@ -154,7 +154,7 @@ final class GatewayFeed {
     if (hasFailed) {
       return Service.FAILED;
     }
-    return promptGrants.hasOutage() ? Service.AVOIDED : Service.NORMAL;
+    return promptGrants.hasOutage() ? Service.DEPRIORITIZED : Service.NORMAL;
   }
 
   /** Stores the report's rosters and summaries, or returns false if it is outdated. */

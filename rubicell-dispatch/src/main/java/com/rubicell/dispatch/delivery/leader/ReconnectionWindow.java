@@ -32,7 +32,7 @@ final class ReconnectionWindow {
         outageIndex = appliedIndex;
         leaseEndMillis = nowMillis + holdTimeoutMillis;
       }
-      endMillis = Math.min(leaseEndMillis, nowMillis + DeliveryTiming.AVOIDANCE_MILLIS);
+      endMillis = Math.min(leaseEndMillis, nowMillis + DeliveryTiming.DEPRIORITIZATION_MILLIS);
     }
     hadService = hasService;
     offlineIndex = hasOfflineBatteries ? offlineIndex : appliedIndex;

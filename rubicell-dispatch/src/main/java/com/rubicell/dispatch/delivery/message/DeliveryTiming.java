@@ -12,7 +12,7 @@ public final class DeliveryTiming {
    * A battery that its gateway cannot send to counts as capacity for this long. It keeps its lease,
    * and most move to another gateway sooner, so a failure causes no refusal or re-split.
    */
-  public static final int AVOIDANCE_MILLIS = 6000;
+  public static final int DEPRIORITIZATION_MILLIS = 6000;
 
   /**
    * Instructions are refused once no gateway has been able to send for this long. A leader that is

@@ -5,21 +5,23 @@ Each settle function returns a region's net pence and its algorithm-specific sta
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 
+from assessments import Delivery, RegionPlan
 from encoding import JsonObject, format_decimals
+from market import Pair, create_ladder
 from period_inputs import PeriodInputs, RegionInputs
-from registry import PAY_AS_INSTRUCTED_3
+from profiles import (
+    compute_imported_baseline,
+    divide_rounded,
+    integrate_seconds,
+    iterate_profile,
+    iterate_span,
+    round_up,
+    subtract_baseline,
+)
 from schedules import NOT_DISPLACED, RegionSchedule
-from spans import Span
 
 PRICE_DIVISOR = 3_600_000_000_000
-
-
-def divide_rounded(numerator: int, denominator: int) -> int:
-    """Divide by a positive `denominator`, rounding halves away from zero."""
-    magnitude = (2 * abs(numerator) + denominator) // (2 * denominator)
-    return magnitude if numerator >= 0 else -magnitude
 
 
 class _AmountRounder:
@@ -33,25 +35,6 @@ class _AmountRounder:
         previous = self._scaled_total if self._rounds_once else 0
         self._scaled_total = previous + scaled_amount
         return divide_rounded(self._scaled_total, PRICE_DIVISOR) - divide_rounded(previous, PRICE_DIVISOR)
-
-
-def _integrate_seconds(instruction: Span, start_ms: int, end_ms: int) -> dict[int, int]:
-    """Return the instructed joules by second offset in the period [start_ms, end_ms)."""
-    fractions: dict[int, tuple[int, int]] = {}
-    for (first_ms, first_w), (last_ms, last_w) in pairwise(instruction.points):
-        lower_ms = max(first_ms, instruction.start_ms, start_ms)
-        limit_ms = min(last_ms, instruction.end_ms, end_ms)
-        duration_ms = last_ms - first_ms
-        while lower_ms < limit_ms:
-            second = (lower_ms - start_ms) // 1000
-            upper_ms = min(limit_ms, start_ms + 1000 * (second + 1))
-            # The integral of a linear level is the interval's length times the level at its midpoint.
-            scaled_level = 2 * duration_ms * first_w + (last_w - first_w) * (lower_ms + upper_ms - 2 * first_ms)
-            numerator, denominator = (upper_ms - lower_ms) * scaled_level, 2000 * duration_ms
-            sum_numerator, sum_denominator = fractions.get(second, (0, 1))
-            fractions[second] = sum_numerator * denominator + numerator * sum_denominator, sum_denominator * denominator
-            lower_ms = upper_ms
-    return {second: divide_rounded(*fraction) for second, fraction in fractions.items()}
 
 
 def _compute_reversal_charge(parts_by_second: dict[int, list[tuple[int, int]]], delivered_j: int) -> int:
@@ -68,7 +51,11 @@ def _compute_reversal_charge(parts_by_second: dict[int, list[tuple[int, int]]], 
     return divide_rounded(reversal_value * unpaid_j, reversed_j) if unpaid_j > 0 else 0
 
 
-def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tuple[int, JsonObject]:
+def settle_pay_as_instructed(
+    inputs: PeriodInputs, region: RegionInputs, deliveries: dict[tuple[int, int], Delivery]
+) -> tuple[int, JsonObject]:
+    """`deliveries` are by window and direction, and are used only under the baseline rule."""
+    accepted_indexes = {span.entry_index for span, _ in region.schedule.accepted_spans}
     parameters = inputs.ruleset.parameters
     start_ms, end_ms = 1000 * inputs.start_s, 1000 * (inputs.start_s + inputs.period_seconds)
     instructed_by_second: defaultdict[int, int] = defaultdict(int)
@@ -80,7 +67,12 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
         delivered_j = region.attributed_by_instruction[instruction.entry_index]
         if not instruction.overlaps(start_ms, end_ms) and delivered_j == 0:
             continue
-        energies = _integrate_seconds(instruction, start_ms, end_ms)
+        if not region.plan:
+            energies = integrate_seconds(instruction, start_ms, end_ms)
+        elif instruction.entry_index in accepted_indexes:
+            energies = subtract_baseline(instruction, start_ms, end_ms, region.plan.baseline)
+        else:
+            energies = {}
         for second, energy in energies.items():
             if energy:
                 instructed_by_second[second] += energy
@@ -102,46 +94,33 @@ def settle_pay_as_instructed(inputs: PeriodInputs, region: RegionInputs) -> tupl
         if energy:
             assessments[second // parameters["assessment_window_s"], 1 if energy > 0 else -1].append(second)
     shortfall_j = scaled_charge = delivered_instructed_j = 0
-    for (_, direction), seconds in assessments.items():
+    for (window, direction), seconds in assessments.items():
         instructed_j = abs(sum(instructed_by_second[second] for second in seconds))
-        attributed_j = sum(region.attributed_by_second[second] for second in seconds)
-        shortfall = min(instructed_j, max(0, instructed_j - direction * attributed_j))
+        if region.plan:
+            measured_j = deliveries[window, direction].min_j
+        else:
+            measured_j = direction * sum(region.attributed_by_second[second] for second in seconds)
+        shortfall = min(instructed_j, max(0, instructed_j - measured_j))
         highest_price = max(direction * price for second in seconds for _, price in parts_by_second[second])
         rate = max(parameters["non_delivery_price"], highest_price)
         delivered_instructed_j += instructed_j - shortfall
         if shortfall * 10_000 > instructed_j * parameters["tolerance_bp"]:
             shortfall_j += shortfall
             scaled_charge += shortfall * rate
-    if inputs.ruleset.version == PAY_AS_INSTRUCTED_3:
+    if inputs.ruleset.version_number >= 3:
         scaled_charge += _compute_reversal_charge(parts_by_second, delivered_instructed_j)
     charge_pence = -rounder.round_amount(-scaled_charge)
     totals = format_decimals(amount_pence=amount_pence, shortfall_j=shortfall_j, non_delivery_charge_pence=charge_pence)
     return amount_pence - charge_pence, {"pay_as_instructed": {"lines": lines, **totals}}
 
 
-def _iterate_segment(seconds: range, start: int, end: int, start_w: int, end_w: int) -> Iterator[tuple[int, int]]:
-    """Yield the second offset and the joules of each of `seconds` that lies in [start, end)."""
-    scale = 2 * (end - start)
-    for second in range(max(start, seconds.start), min(end, seconds.stop)):
-        yield second, divide_rounded(scale * start_w + (end_w - start_w) * (2 * (second - start) + 1), scale)
-
-
-def _round_up(time_ms: int, start_s: int) -> int:
-    return (time_ms + 999) // 1000 - start_s
-
-
-def _iterate_profile(span: Span, start_s: int, seconds: range) -> Iterator[tuple[int, int]]:
-    for (first_ms, first_w), (last_ms, last_w) in pairwise(span.points):
-        yield from _iterate_segment(seconds, _round_up(first_ms, start_s), _round_up(last_ms, start_s), first_w, last_w)
-
-
 def _iterate_instruction_changes(schedule: RegionSchedule, baseline: list[int], start_s: int) -> Iterator[int]:
     """Yield every change of a second's scheduled joules under gb-balancing/1."""
     values = baseline
     for instruction in schedule.instructions.values():
-        unchanged_count = max(_round_up(instruction.start_ms, start_s), 0)
+        unchanged_count = max(round_up(instruction.start_ms, start_s), 0)
         instructed = values[:unchanged_count] + baseline[unchanged_count:]
-        for second, joules in _iterate_profile(instruction, start_s, range(len(baseline))):
+        for second, joules in iterate_profile(instruction, start_s, range(len(baseline))):
             instructed[second] = joules
         has_expired_successor = instruction.entry_index in schedule.indexes_with_expired_successor
         for new_values in [instructed, baseline] if has_expired_successor else [instructed]:
@@ -149,39 +128,54 @@ def _iterate_instruction_changes(schedule: RegionSchedule, baseline: list[int], 
             values = new_values
 
 
-def _iterate_span_changes(schedule: RegionSchedule, baseline: list[int], start_s: int) -> Iterator[int]:
-    """Yield every change of a second's scheduled joules under gb-balancing/2."""
+def _iterate_span_changes(
+    schedule: RegionSchedule, baseline: list[int], start_s: int
+) -> Iterator[tuple[int, int, int]]:
+    """Yield the second offset, and its old and new joules, for every change from gb-balancing/2 on."""
     values, displacing_indexes = list(baseline), [NOT_DISPLACED] * len(baseline)
     for span, displacing_index in schedule.accepted_spans:
-        seconds = range(max(_round_up(span.start_ms, start_s), 0), min(_round_up(span.end_ms, start_s), len(baseline)))
-        for second, joules in _iterate_profile(span, start_s, seconds):
+        for second, joules in iterate_span(span, start_s, len(baseline)):
             previous = values[second] if displacing_indexes[second] == span.entry_index else baseline[second]
-            yield from (previous - values[second], joules - previous)
+            yield from ((second, values[second], previous), (second, previous, joules))
             values[second], displacing_indexes[second] = joules, displacing_index
-    yield from (
-        joules - value for joules, value, index in zip(baseline, values, displacing_indexes) if index != NOT_DISPLACED
-    )
+    for second, index in enumerate(displacing_indexes):
+        if index != NOT_DISPLACED:
+            yield second, values[second], baseline[second]
 
 
 def get_system_price(inputs: PeriodInputs) -> int:
-    if inputs.system_price is None:
+    if inputs.market.system_price is None:
         return inputs.ruleset.parameters["provisional_system_price"]
-    return inputs.system_price
+    return inputs.market.system_price
+
+
+def _get_ladder(region: RegionInputs) -> list[Pair]:
+    default_price = next((span.price for span, _ in region.schedule.accepted_spans), 0)
+    return region.market.ladder or create_ladder(default_price, default_price)
+
+
+def _get_innermost_prices(ladder: list[Pair]) -> tuple[int, int]:
+    """Return the offer price of the lowest positive pair, and the bid price of the highest negative one."""
+    return (
+        min(pair for pair in ladder if pair.pair_id > 0).offer_price,
+        max(pair for pair in ladder if pair.pair_id < 0).bid_price,
+    )
 
 
 def settle_gb_balancing(inputs: PeriodInputs, region: RegionInputs, metered_j: int) -> tuple[int, JsonObject]:
-    baseline = [0] * inputs.period_seconds
-    for segment in region.baseline:
-        for second, joules in _iterate_segment(range(len(baseline)), *segment):
-            baseline[second] = joules
-
-    iterate_changes = _iterate_span_changes if inputs.ruleset.is_version_2 else _iterate_instruction_changes
+    """Settle a region under version 1 or 2."""
+    imported = compute_imported_baseline(region.market, inputs.period_seconds)
+    baseline = [imported.get(second, 0) for second in range(inputs.period_seconds)]
+    changes: Iterator[int]
+    if inputs.ruleset.is_version_2:
+        changes = (new - old for _, old, new in _iterate_span_changes(region.schedule, baseline, inputs.start_s))
+    else:
+        changes = _iterate_instruction_changes(region.schedule, baseline, inputs.start_s)
     offer_j = bid_j = 0
-    for change in iterate_changes(region.schedule, baseline, inputs.start_s):
+    for change in changes:
         offer_j += max(change, 0)
         bid_j += min(change, 0)
-    default_price = next((span.price for span, _ in region.schedule.accepted_spans), 0)
-    offer_price, bid_price = region.prices or (default_price, default_price)
+    offer_price, bid_price = _get_innermost_prices(_get_ladder(region))
 
     gap_j = sum(baseline) + offer_j + bid_j - (metered_j - region.ineligible_j)
     non_delivered_offer_j = min(max(gap_j, 0), offer_j)
@@ -209,3 +203,91 @@ def settle_gb_balancing(inputs: PeriodInputs, region: RegionInputs, metered_j: i
         **amounts,
     )
     return net_pence, {"gb_balancing": members | {name: str(value) for name, value in unbounded.items()}}
+
+
+def _split_deviation(ladder: list[Pair], deviation_j: int) -> dict[Pair, int]:
+    """Return the signed part of a deviation from the baseline that lies in each pair's band."""
+    parts = dict.fromkeys(ladder, 0)
+    side = sorted((pair for pair in ladder if pair.pair_id * deviation_j > 0), key=lambda pair: abs(pair.pair_id))
+    for pair in side:
+        parts[pair] = deviation_j if pair is side[-1] else max(-pair.band_w, min(pair.band_w, deviation_j))
+        deviation_j -= parts[pair]
+    return parts
+
+
+def _get_accepted_price(pair: Pair) -> int:
+    return pair.offer_price if pair.pair_id > 0 else pair.bid_price
+
+
+def _allocate_non_delivery(
+    ladder: list[Pair], plan: RegionPlan, deliveries: dict[tuple[int, int], Delivery], system_price: int
+) -> dict[Pair, int]:
+    """Return each pair's signed undelivered joules."""
+    in_force_j = dict.fromkeys(ladder, 0)
+    for deviation_j in plan.deviations.values():
+        for pair, joules in _split_deviation(ladder, deviation_j).items():
+            in_force_j[pair] += abs(joules)
+    non_delivered_j = {}
+    for direction in (1, -1):
+        rates = {pair: direction * _get_accepted_price(pair) for pair in ladder if pair.pair_id * direction > 0}
+        windows = [delivery for (_, sign), delivery in deliveries.items() if sign == direction]
+        instructed_j = sum(in_force_j[pair] for pair in rates)
+        costly_j = sum(in_force_j[pair] for pair, rate in rates.items() if max(rate, direction * system_price) > 0)
+        least_j = instructed_j - sum(window.max_j for window in windows)
+        greatest_j = instructed_j - sum(window.min_j for window in windows)
+        remaining_j = max(0, least_j, min(costly_j, greatest_j))
+        for pair in sorted(rates, key=rates.__getitem__, reverse=True):
+            non_delivered_j[pair] = direction * min(remaining_j, in_force_j[pair])
+            remaining_j -= abs(non_delivered_j[pair])
+    return non_delivered_j
+
+
+def settle_ladder(
+    inputs: PeriodInputs, region: RegionInputs, plan: RegionPlan, deliveries: dict[tuple[int, int], Delivery]
+) -> tuple[int, JsonObject]:
+    """Settle a region under gb-balancing/3."""
+    ladder, system_price = _get_ladder(region), get_system_price(inputs)
+    baseline = [plan.baseline.get(second, 0) for second in range(inputs.period_seconds)]
+    offers_j, bids_j = dict.fromkeys(ladder, 0), dict.fromkeys(ladder, 0)
+    for second, old, new in _iterate_span_changes(region.schedule, baseline, inputs.start_s):
+        if old != new and second in plan.baseline:
+            old_parts = _split_deviation(ladder, old - baseline[second])
+            for pair, joules in _split_deviation(ladder, new - baseline[second]).items():
+                (offers_j if new > old else bids_j)[pair] += joules - old_parts[pair]
+    non_delivered_j = _allocate_non_delivery(ladder, plan, deliveries, system_price)
+
+    rounder = _AmountRounder(inputs)
+    totals = dict.fromkeys(["offer_j", "bid_j", "offer_pence", "bid_pence"], 0)
+    pairs: list[JsonObject] = []
+    for pair in ladder:
+        unbounded = {
+            "offer_j": offers_j[pair],
+            "bid_j": bids_j[pair],
+            "offer_pence": rounder.round_amount(offers_j[pair] * pair.offer_price),
+            "bid_pence": rounder.round_amount(bids_j[pair] * pair.bid_price),
+        }
+        totals = {name: total + unbounded[name] for name, total in totals.items()}
+        decimals = format_decimals(
+            band_w=pair.band_w,
+            offer_price=pair.offer_price,
+            bid_price=pair.bid_price,
+            non_delivered_j=non_delivered_j[pair],
+        )
+        pairs.append({"pair_id": pair.pair_id, **decimals, **{name: str(value) for name, value in unbounded.items()}})
+    margins = (joules * (_get_accepted_price(pair) - system_price) for pair, joules in non_delivered_j.items())
+    non_delivery_pence = rounder.round_amount(-sum(max(margin, 0) for margin in margins))
+    imbalance_j = sum(non_delivered_j.values())
+    imbalance_pence = rounder.round_amount(-imbalance_j * system_price)
+    offer_price, bid_price = _get_innermost_prices(ladder)
+    members = format_decimals(
+        offer_price=offer_price,
+        bid_price=bid_price,
+        baseline_j=sum(baseline),
+        non_delivered_offer_j=sum(max(joules, 0) for joules in non_delivered_j.values()),
+        non_delivered_bid_j=sum(min(joules, 0) for joules in non_delivered_j.values()),
+        imbalance_j=imbalance_j,
+        non_delivery_pence=non_delivery_pence,
+        imbalance_pence=imbalance_pence,
+    )
+    net_pence = totals["offer_pence"] + totals["bid_pence"] + non_delivery_pence + imbalance_pence
+    return net_pence, {"gb_balancing": {"pairs": pairs, **members, **{name: str(value) for name, value in totals.items()}}}

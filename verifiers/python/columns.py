@@ -10,6 +10,7 @@ from errors import require, require_equal
 BLOCK_LENGTH = 128
 MAX_HIGH_PART_BYTES = 512
 MAX_COLUMN_LENGTH = 2**26
+EARLY_MARKER = 1
 MAX_BATCH_READINGS = 262_144
 PATCH_MARKERS = range(64, 65)
 BAND_MARKERS = range(96, 112)
@@ -122,8 +123,9 @@ def sum_column(content: bytes) -> int:
     return total
 
 
-def decode_readings(payload: bytes, period_seconds: int) -> Iterator[tuple[int, int, int, int]]:
-    """Yield (battery index, second offset, energy, instruction index) in order of offset."""
+def decode_readings(payload: bytes, period_seconds: int) -> tuple[list[tuple[int, int, int, int]], bool]:
+    """Return each (battery index, second offset, energy, instruction index) by offset, and whether they are early."""
+    readings = []
     reader = RecordReader(payload)
     remaining_count = _read_varint(reader, "reading count", 0, MAX_BATCH_READINGS)
     instruction_index = 0
@@ -143,6 +145,9 @@ def decode_readings(payload: bytes, period_seconds: int) -> Iterator[tuple[int, 
             if not (0 <= battery_index < 2**31 and 0 <= second < period_seconds):
                 check_range("battery index", battery_index, 0, 2**31 - 1)
                 check_range("second offset", second, 0, period_seconds - 1)
-            yield battery_index, second, energy, instruction_index
+            readings.append((battery_index, second, energy, instruction_index))
     require_equal("count of readings outside all groups", remaining_count, 0)
-    reader.require_end()
+    is_early = reader.count_remaining() == 1 and payload[-1] == EARLY_MARKER
+    if not is_early:
+        reader.require_end()
+    return readings, is_early

@@ -41,6 +41,7 @@ class EntryType(IntEnum):
     RATING_RESTATEMENT = 51
     BID_OFFER_LADDERS = 54
     MEASURED_BASELINE = 55
+    OFFLINE_BATTERIES = 56
     READING_BATCH = 64
 
 
@@ -62,6 +63,7 @@ MARKET_TYPES = {
     EntryType.SYSTEM_PRICE,
     EntryType.BID_OFFER_LADDERS,
     EntryType.MEASURED_BASELINE,
+    EntryType.OFFLINE_BATTERIES,
 }
 
 

@@ -1,34 +1,27 @@
-"""Counts the readings and applies the market entries of one period: docs/spec/algorithms.md."""
+"""Counts the readings of one period: docs/spec/algorithms.md."""
 
 from array import array
 from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
+from assessments import AssessmentSums, RegionPlan
 from carried_state import CarriedState
 from columns import decode_readings
-from encoding import RecordReader
-from entries import Entry, EntryType
+from entries import Entry
 from errors import require_equal
-from registry import Battery, Registry
-from schedules import NOT_FIXED, RegionSchedule, build_schedules
-
-
-class BaselineSegment(NamedTuple):
-    start_offset_s: int
-    end_offset_s: int
-    start_w: int
-    end_w: int
+from market import Market, RegionMarket
+from registry import METER_STEP_J, Battery, Registry
+from schedules import RegionSchedule, build_schedules
 
 
 @dataclass
 class RegionInputs:
-    schedule: RegionSchedule = field(default_factory=RegionSchedule)
+    schedule: RegionSchedule
+    market: RegionMarket
+    plan: RegionPlan | None
+    """Present under the baseline rule."""
     attributed_by_second: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
     attributed_by_instruction: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
-    baseline: list[BaselineSegment] = field(default_factory=list)
-    prices: tuple[int, int] | None = None
-    """The offer price and the bid price."""
     ineligible_j: int = 0
 
 
@@ -52,31 +45,37 @@ class FleetTotals:
 
 
 class PeriodInputs:
-    """Accumulates the entries of a period, so that each revision reads only the new ones."""
+    """Accumulates the entries of a period, so that each revision reads only the new ones.
+
+    A revision's market entries must be applied before its readings, because a baseline decides how they are summed.
+    """
 
     def __init__(self, registry: Registry, closing_state: CarriedState) -> None:
         self.registry = registry
         self.ruleset = registry.get_ruleset()
         self.period_seconds = registry.genesis.period_seconds
         self.start_s = registry.period * self.period_seconds
-        self.regions: defaultdict[int, RegionInputs] = defaultdict(RegionInputs)
+        self._schedules = build_schedules(closing_state, registry)
+        self.market = Market(self.start_s, self.ruleset.has_baseline_rule, self._schedules)
+        self._regions: dict[int, RegionInputs] = {}
         self._totals = FleetTotals(self.period_seconds)
+        self.assessment_sums = AssessmentSums()
+        self._early_readings: dict[tuple[int, int], tuple[int, int]] = {}
+        """By battery and second, the energy and instruction index of each counted reading that another can replace."""
         self.duplicate_count = 0
-        self.system_price: int | None = None
-        for region_index, schedule in build_schedules(closing_state, registry).items():
-            self.regions[region_index].schedule = schedule
+
+    def get_region(self, region_index: int) -> RegionInputs:
+        if region_index not in self._regions:
+            schedule, market = self._schedules[region_index], self.market.regions[region_index]
+            plan = RegionPlan(self.registry, schedule, market) if self.ruleset.has_baseline_rule else None
+            self._regions[region_index] = RegionInputs(schedule, market, plan)
+        return self._regions[region_index]
 
     def get_totals(self) -> FleetTotals:
         """Return the totals, extended to the batteries enrolled since. No battery moves in a closed period."""
         if new_batteries := self.registry.batteries[len(self._totals.shards) :]:
             self._totals.add_batteries(new_batteries)
         return self._totals
-
-    def apply_entry(self, entry: Entry) -> None:
-        if entry.header.entry_type == EntryType.READING_BATCH:
-            self._count_readings(entry)
-        else:
-            self._apply_market_entry(entry)
 
     def _find_attributed_offsets(self, region: RegionInputs, instruction_index: int) -> tuple[int, int]:
         """Return the start and end of the second offsets whose readings are attributed to an instruction."""
@@ -87,68 +86,49 @@ class PeriodInputs:
         start_s, end_s = instruction.start_ms // 1000, (instruction.end_ms + 999) // 1000
         return start_s - grace_s - self.start_s, end_s + grace_s - self.start_s
 
-    def _count_readings(self, entry: Entry) -> None:
+    def count_readings(self, entry: Entry) -> None:
         shard, totals = entry.header.journal - 1, self.get_totals()
         shards, region_indexes, battery_count = totals.shards, totals.region_indexes, len(totals.shards)
         batteries, checks_eligibility = self.registry.batteries, self.ruleset.is_version_2
+        allowance_j = METER_STEP_J if self.ruleset.has_baseline_rule else 0
+        readings, is_early = decode_readings(entry.payload, self.period_seconds)
+        is_early = is_early and self.ruleset.has_baseline_rule
         current_region = current_instruction = -1
-        for battery_index, second, energy, instruction_index in decode_readings(entry.payload, self.period_seconds):
+        for battery_index, second, new_energy, new_instruction in readings:
             if battery_index >= battery_count or shards[battery_index] != shard:
                 battery = self.registry.get_battery(battery_index)
                 require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
-            if region_indexes[battery_index] != current_region or instruction_index != current_instruction:
-                current_region, current_instruction = region_indexes[battery_index], instruction_index
-                region = self.regions[current_region]
-                start_offset, end_offset = self._find_attributed_offsets(region, instruction_index)
+            changes = [(new_energy, new_instruction, 1)]
             masks, bit = totals.counted_masks[second >> 3], 1 << (second & 7)
             if masks[battery_index] & bit:
                 self.duplicate_count += 1
-                continue
+                if is_early or (battery_index, second) not in self._early_readings:
+                    continue
+                changes.append((*self._early_readings.pop((battery_index, second)), -1))
+            elif is_early:
+                self._early_readings[battery_index, second] = new_energy, new_instruction
             masks[battery_index] |= bit
-            totals.reading_counts[battery_index] += 1
-            totals.metered_j[battery_index] += energy
-            is_eligible = not checks_eligibility or batteries[battery_index].is_eligible(self.start_s + second, energy)
-            if not is_eligible:
-                region.ineligible_j += energy
-            if instruction_index == 0:
-                totals.uninstructed_j[battery_index] += energy
-            elif is_eligible and start_offset <= second < end_offset:
-                region.attributed_by_second[second] += energy
-                region.attributed_by_instruction[instruction_index] += energy
-            else:
-                totals.invalid_reference_j[battery_index] += energy
-
-    def _apply_market_entry(self, entry: Entry) -> None:
-        reader = RecordReader(entry.payload)
-        _caller = reader.read_text()
-        require_equal("period", reader.read_i64(), entry.header.period)
-        precedes_period = entry.header.time_ms < 1000 * self.start_s
-
-        def read_segment() -> tuple[int, BaselineSegment]:
-            region = reader.read_i32()
-            return region, BaselineSegment(reader.read_i32(), reader.read_i32(), reader.read_i64(), reader.read_i64())
-
-        def read_prices() -> tuple[int, int, int]:
-            return reader.read_i32(), reader.read_i64(), reader.read_i64()
-
-        if entry.header.entry_type == EntryType.BASELINE:
-            segments = [
-                pair
-                for pair in reader.read_list(read_segment)
-                if entry.header.index < self.regions[pair[0]].schedule.fixing_index
-            ]
-            if precedes_period:
-                for region, _ in segments:
-                    self.regions[region].baseline.clear()
-                for region, segment in segments:
-                    self.regions[region].baseline.append(segment)
-        elif entry.header.entry_type == EntryType.BID_OFFER_PRICES:
-            for region, offer_price, bid_price in reader.read_list(read_prices):
-                inputs = self.regions[region]
-                fixing_index = inputs.schedule.fixing_index
-                is_missing = inputs.prices is None and fixing_index != NOT_FIXED
-                if entry.header.index < fixing_index and (precedes_period or is_missing):
-                    inputs.prices = offer_price, bid_price
-        else:
-            self.system_price = reader.read_i64()
-        reader.require_end()
+            for energy, instruction_index, sign in changes:
+                if region_indexes[battery_index] != current_region or instruction_index != current_instruction:
+                    current_region, current_instruction = region_indexes[battery_index], instruction_index
+                    region = self.get_region(current_region)
+                    start_offset, end_offset = self._find_attributed_offsets(region, instruction_index)
+                is_eligible = not checks_eligibility or batteries[battery_index].is_eligible(
+                    self.start_s + second, energy, allowance_j
+                )
+                signed_j = sign * energy
+                totals.reading_counts[battery_index] += sign
+                totals.metered_j[battery_index] += signed_j
+                if not is_eligible:
+                    region.ineligible_j += signed_j
+                elif region.plan and second in region.plan.key_by_second:
+                    energies, counts = self.assessment_sums.get_sums(region.plan.key_by_second[second], battery_count)
+                    energies[battery_index] += signed_j
+                    counts[battery_index] += sign
+                if instruction_index == 0:
+                    totals.uninstructed_j[battery_index] += signed_j
+                elif is_eligible and start_offset <= second < end_offset:
+                    region.attributed_by_second[second] += signed_j
+                    region.attributed_by_instruction[instruction_index] += signed_j
+                else:
+                    totals.invalid_reference_j[battery_index] += signed_j

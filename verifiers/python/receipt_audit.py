@@ -113,7 +113,7 @@ class ReceiptAudit:
         pence_by_index = {int(line["entry_index"]): int(line["amount_pence"]) for line in lines}
         region_pence = sum(int(region.get("gb_balancing", {}).get(name, 0)) for name in ("offer_pence", "bid_pence"))
         start_ms, end_ms = 1000 * inputs.start_s, 1000 * (inputs.start_s + inputs.period_seconds)
-        schedule = inputs.regions[inputs.registry.region_ids.index(region["region_id"])].schedule
+        schedule = inputs.get_region(inputs.registry.region_ids.index(region["region_id"])).schedule
         bills_whole_profiles = inputs.ruleset.is_gb_balancing and not inputs.ruleset.is_version_2
         billed_spans = {span.entry_index: span for span, _ in reversed(schedule.accepted_spans)}
         for index, span in schedule.instructions.items():

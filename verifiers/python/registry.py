@@ -16,8 +16,9 @@ from entries import MAX_S, Entry, EntryType, Header
 from errors import VerificationError, format_value, require, require_equal
 
 PAY_AS_INSTRUCTED = "pay-as-instructed"
-PAY_AS_INSTRUCTED_3 = "pay-as-instructed/3"
 GB_BALANCING = "gb-balancing"
+NEWEST_VERSIONS = {PAY_AS_INSTRUCTED: 4, GB_BALANCING: 3}
+METER_STEP_J = 36_000
 PARAMETER_RANGES = {
     PAY_AS_INSTRUCTED: {
         "assessment_window_s": (1, 1800),
@@ -41,9 +42,17 @@ class Ruleset:
         return self.version.startswith(GB_BALANCING)
 
     @property
+    def version_number(self) -> int:
+        return int(self.version[-1])
+
+    @property
     def is_version_2(self) -> bool:
-        """Version 3 has every rule of version 2."""
-        return not self.version.endswith("/1")
+        """Later versions have the span rule of version 2."""
+        return self.version_number >= 2
+
+    @property
+    def has_baseline_rule(self) -> bool:
+        return self.version_number >= (3 if self.is_gb_balancing else 4)
 
 
 def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
@@ -51,7 +60,7 @@ def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
     version = get_member(document, "algorithm", str)
     algorithm, _, number = version.partition("/")
     require(
-        (algorithm in PARAMETER_RANGES and number in ("1", "2")) or version == PAY_AS_INSTRUCTED_3,
+        number in map(str, range(1, NEWEST_VERSIONS.get(algorithm, 0) + 1)),
         f"algorithm {format_value(version)} is unknown to this verifier",
     )
     members = get_member(document, "parameters", dict)
@@ -65,7 +74,9 @@ def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:
         else:
             value = get_member(members, name, int)
         parameters[name] = check_range(name, value, *bounds)
-    if version == PAY_AS_INSTRUCTED_3:
+    if algorithm == PAY_AS_INSTRUCTED and int(number) >= 4:
+        check_range("assessment_window_s", parameters["assessment_window_s"], -(-period_seconds // 60), period_seconds)
+    if algorithm == PAY_AS_INSTRUCTED and int(number) >= 3:
         check_range("tolerance_bp", parameters["tolerance_bp"], 0, 9_999)
     window = parameters.get("assessment_window_s", 1)
     require(period_seconds % window == 0, f"assessment_window_s {window} does not divide {period_seconds}")
@@ -106,17 +117,21 @@ class Battery:
     """The first Unix second and the rating of each change within the period, in journal order."""
     move_period: int = MIN_PERIOD
 
-    def is_eligible(self, second: int, energy_j: int) -> bool:
-        """Return whether a reading for that Unix second can be delivered energy under version 2."""
-        charge_w, discharge_w = self.rating
+    def get_rating(self, second: int) -> tuple[int, int]:
+        result = self.rating
         for from_s, rating in self.rating_changes:
             if from_s <= second:
-                charge_w, discharge_w = rating
-        return (
-            self.expected_count > 0
-            and second >= self.eligible_from_s
-            and -110 * charge_w <= 100 * energy_j <= 110 * discharge_w
-        )
+                result = rating
+        return result
+
+    def is_enrolled(self, second: int) -> bool:
+        return self.expected_count > 0 and second >= self.eligible_from_s
+
+    def is_eligible(self, second: int, energy_j: int, allowance_j: int) -> bool:
+        """Return whether a reading for that Unix second can be delivered energy, from version 2 on."""
+        charge_w, discharge_w = self.get_rating(second) if self.rating_changes else self.rating
+        rating_w = discharge_w if energy_j > 0 else charge_w
+        return self.is_enrolled(second) and 100 * (abs(energy_j) - allowance_j) <= 110 * rating_w
 
 
 def _read_rating(reader: RecordReader) -> tuple[int, int]:

@@ -186,11 +186,15 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
             require(seal is not last_seal, f"statement.json: seal {seal.number} yields no revision of period {period}")
             continue
         loader.advance_registry(seal)
-        for input_seal in unapplied_seals:
-            for journal, headers in enumerate(bundle.read_ranges(input_seal)):
+        headers_by_seal = [bundle.read_ranges(input_seal) for input_seal in unapplied_seals]
+        for input_seal, headers_by_journal in zip(unapplied_seals, headers_by_seal):
+            bundle.visit_entries(input_seal, headers_by_journal[DISPATCH_JOURNAL], period, inputs.market.apply_entry)
+        for input_seal, headers_by_journal in zip(unapplied_seals, headers_by_seal):
+            for journal, headers in enumerate(headers_by_journal):
                 after = get_cut(bundle.read_predecessor(input_seal), journal)
                 ranges.append(JournalRange(input_seal.number, journal, after, input_seal.cuts[journal]))
-                bundle.visit_entries(input_seal, headers, period, inputs.apply_entry)
+                if journal != DISPATCH_JOURNAL:
+                    bundle.visit_entries(input_seal, headers, period, inputs.count_readings)
         unapplied_seals.clear()
         with prefix_errors("statement.json"):
             revision = build_revision(inputs, seal, ranges, revision)

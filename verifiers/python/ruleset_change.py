@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from carried_state import CarriedState, SpanChanges
-from registry import PAY_AS_INSTRUCTED_3, Registry
+from registry import Registry
 
 
 @dataclass(frozen=True)
@@ -20,7 +20,7 @@ class RulesetChange:
 
     @property
     def is_forbidden(self) -> bool:
-        return self.changes_algorithm and PAY_AS_INSTRUCTED_3 in (self.accepted_version, self.settled_version)
+        return self.changes_algorithm and max(self.accepted_version[-1], self.settled_version[-1]) >= "3"
 
     def describe_change(self) -> str:
         return (

@@ -21,7 +21,7 @@ class RegionSchedule:
     indexes_with_expired_successor: set[int] = field(default_factory=set)
     """Under version 1, the entry indexes of the instructions that have an expired successor."""
     accepted_spans: list[tuple[Span, int]] = field(default_factory=list)
-    """Under gb-balancing/2, each span that overlaps the period, and the index of the entry that displaced it."""
+    """From gb-balancing/2 and pay-as-instructed/4 on, each billed span and the index of the entry that displaced it."""
     fixing_index: int = NOT_FIXED
 
 
@@ -50,7 +50,7 @@ def _build_version_2(
 ) -> defaultdict[int, RegionSchedule]:
     schedules: defaultdict[int, RegionSchedule] = defaultdict(RegionSchedule)
     start_ms, end_ms = (1000 * state.period_seconds * period for period in (registry.period, registry.period + 1))
-    is_gb_balancing = registry.get_ruleset().is_gb_balancing
+    ruleset = registry.get_ruleset()
 
     def add_spans(spans: list[Span], displacing_index: int, fixes_inputs: bool) -> None:
         for span in spans:
@@ -58,7 +58,11 @@ def _build_version_2(
             if displacing_index == NOT_DISPLACED:
                 require(span.entry_index not in schedule.instructions, f"instruction {span.entry_index} has two spans")
                 schedule.instructions[span.entry_index] = span
-            if is_gb_balancing and not span.is_cease and span.overlaps(start_ms, end_ms):
+            if ruleset.has_baseline_rule:
+                is_billed = fixes_inputs and (ruleset.is_gb_balancing or displacing_index == NOT_DISPLACED)
+            else:
+                is_billed = ruleset.is_gb_balancing
+            if is_billed and not span.is_cease and span.overlaps(start_ms, end_ms):
                 schedule.accepted_spans.append((span, displacing_index))
                 if fixes_inputs:
                     schedule.fixing_index = min(schedule.fixing_index, span.entry_index)

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from datetime import date, datetime, timedelta, timezone
 from typing import NamedTuple
 
-from algorithms import get_system_price, settle_gb_balancing, settle_pay_as_instructed
+from algorithms import get_system_price, settle_gb_balancing, settle_ladder, settle_pay_as_instructed
+from assessments import compute_deliveries, find_offline_batteries, format_assessment
 from encoding import JsonObject, check_range, compute_hash, encode_json, format_decimals, saturate_integer
 from entries import MAX_S, Cut, Seal
 from period_inputs import FleetTotals, PeriodInputs
 
-FORMATS = ("rubicell-statement/1", "rubicell-statement/2")
+FORMATS = ("rubicell-statement/1", "rubicell-statement/2", "rubicell-statement/3")
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 CSV_HEADER = "battery_id,region_id,readings_counted,readings_expected,metered_j,uninstructed_j,invalid_reference_j\n"
 
@@ -105,16 +106,26 @@ def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
     battery_indexes: list[list[int]] = [[] for _ in registry.region_ids]
     for index, battery in enumerate(registry.batteries):
         battery_indexes[battery.region_index].append(index)
+    offline = find_offline_batteries(registry, inputs.market) if inputs.ruleset.has_baseline_rule else {}
     regions = []
     for region_index, region_id in sorted(enumerate(registry.region_ids), key=lambda item: item[1]):
-        indexes, region = battery_indexes[region_index], inputs.regions[region_index]
+        indexes, region = battery_indexes[region_index], inputs.get_region(region_index)
         energy = _format_energy(totals, indexes)
         if inputs.ruleset.is_version_2:
             energy |= format_decimals(ineligible_j=region.ineligible_j)
-        if inputs.ruleset.is_gb_balancing:
-            net_pence, details = settle_gb_balancing(inputs, region, int(energy["metered_j"]))
+        plan = region.plan
+        deliveries = compute_deliveries(registry, plan, indexes, inputs.assessment_sums, offline) if plan else {}
+        if not inputs.ruleset.is_gb_balancing:
+            net_pence, details = settle_pay_as_instructed(inputs, region, deliveries)
+        elif plan:
+            net_pence, details = settle_ladder(inputs, region, plan, deliveries)
         else:
-            net_pence, details = settle_pay_as_instructed(inputs, region)
+            net_pence, details = settle_gb_balancing(inputs, region, int(energy["metered_j"]))
+        if plan:
+            offline_count = len(offline.keys() & indexes)
+            details["assessment"] = format_assessment(
+                plan, region.market, inputs.period_seconds, list(deliveries.values()), offline_count
+            )
         decimals = format_decimals(
             readings_counted=sum(totals.reading_counts[index] for index in indexes),
             readings_expected=sum(registry.batteries[index].expected_count for index in indexes),
@@ -154,7 +165,7 @@ def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange],
         sum(int(region[name]) for region in regions) for name in ("readings_counted", "readings_expected", "net_pence")
     )
     document: JsonObject = {
-        "format": FORMATS[inputs.ruleset.is_version_2],
+        "format": FORMATS[inputs.ruleset.is_version_2 + inputs.ruleset.has_baseline_rule],
         "cluster_id": inputs.registry.genesis.cluster_id,
         "period_seconds": inputs.period_seconds,
         "revision": previous.document["revision"] + 1 if previous else 0,
@@ -174,7 +185,8 @@ def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange],
         **_format_ranges(ranges),
     }
     if inputs.ruleset.is_gb_balancing:
-        document["system_price"] = {"price": str(get_system_price(inputs)), "provisional": inputs.system_price is None}
+        is_provisional = inputs.market.system_price is None
+        document["system_price"] = {"price": str(get_system_price(inputs)), "provisional": is_provisional}
     if inputs.ruleset.is_version_2:
         document["energy"] |= format_decimals(
             ineligible_j=sum(int(region["energy"]["ineligible_j"]) for region in regions)

@@ -43,18 +43,19 @@ class SpecificationVectorsTest(unittest.TestCase):
     def test_decodes_only_a_complete_reading_batch(self) -> None:
         payload = bytes.fromhex("0402 00010012000e0000 2a0302000b0300450102f02e1c")
         expected = [(9, 7, 0, 0), (3, 5, 3000, 42), (5, 0, 3003, 42), (5, 6, 3001, 42)]
-        self.assertEqual(expected, list(decode_readings(payload, 8)))
-        self.assertRaisesRegex(VerificationError, "second offset is 7", list, decode_readings(payload, 7))
+        self.assertEqual((expected, False), decode_readings(payload, 8))
+        self.assertEqual((expected, True), decode_readings(payload + b"\x01", 8))
+        self.assertRaisesRegex(VerificationError, "second offset is 7", decode_readings, payload, 7)
         for damaged in [payload + b"\0", *(payload[:length] for length in range(len(payload)))]:
-            self.assertRaises(VerificationError, list, decode_readings(damaged, 8))
+            self.assertRaises(VerificationError, decode_readings, damaged, 8)
 
     def test_decodes_patches_and_bands(self) -> None:
         text = "0301 0003 4000020100e707 000e 62020c000080bb0300c501"
         expected = [(1000, 7, 3001, 0), (1001, 7, 0, 0), (1002, 7, 3003, 0)]
-        self.assertEqual(expected, list(decode_readings(bytes.fromhex(text), 8)))
+        self.assertEqual((expected, False), decode_readings(bytes.fromhex(text), 8))
         for original, replacement, message in (("00e707", "03e707", "patch row"), ("6202", "6102", "band number")):
             payload = bytes.fromhex(text.replace(original, replacement))
-            self.assertRaisesRegex(VerificationError, message, list, decode_readings(payload, 8))
+            self.assertRaisesRegex(VerificationError, message, decode_readings, payload, 8)
 
     def test_connects_checkpoints_in_either_order(self) -> None:
         frontier = Frontier(read_vector("Frontier at size 3"))

@@ -2,11 +2,15 @@ package com.rubicell.settlement;
 
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.settlement.period.Eligibility;
+import com.rubicell.settlement.period.EnergyLimits;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.ToIntFunction;
 
 /** A reading is eligible if its battery was enrolled in that second, and rated for that energy. */
 final class RatedEligibility implements Eligibility {
+  private final int allowanceJoules;
   private final int[] startSeconds;
   private final int[] chargeWatts;
   private final int[] dischargeWatts;
@@ -21,13 +25,16 @@ final class RatedEligibility implements Eligibility {
   /**
    * Each array is by battery index, and holds the value at the start of the period.
    *
+   * @param allowanceJoules what a reading may have beyond 110% of the rating
    * @param stepsByBattery the ratings that apply from a later second offset
    */
   RatedEligibility(
+      int allowanceJoules,
       int[] startSeconds,
       int[] chargeWatts,
       int[] dischargeWatts,
       Map<Integer, NavigableMap<Integer, BatteryRating>> stepsByBattery) {
+    this.allowanceJoules = allowanceJoules;
     this.startSeconds = startSeconds;
     this.chargeWatts = chargeWatts;
     this.dischargeWatts = dischargeWatts;
@@ -67,8 +74,31 @@ final class RatedEligibility implements Eligibility {
     return signBits < 0;
   }
 
+  EnergyLimits computeLimits() {
+    return new EnergyLimits(
+        startSeconds,
+        computePeakJoules(chargeWatts, BatteryRating::maxChargeWatts),
+        computePeakJoules(dischargeWatts, BatteryRating::maxDischargeWatts));
+  }
+
+  private int[] computePeakJoules(int[] initialWatts, ToIntFunction<BatteryRating> selector) {
+    int[] joules = new int[initialWatts.length];
+    Arrays.setAll(joules, battery -> addMeterError(initialWatts[battery]));
+    stepsByBattery.forEach(
+        (battery, steps) -> {
+          for (BatteryRating rating : steps.values()) {
+            joules[battery] = Math.max(joules[battery], addMeterError(selector.applyAsInt(rating)));
+          }
+        });
+    return joules;
+  }
+
+  private long computeMaxJoules(int ratedWatts) {
+    return (long) addMeterError(ratedWatts) + allowanceJoules;
+  }
+
   /** A meter may read 10% above the rating. */
-  private static long computeMaxJoules(int ratedWatts) {
-    return ratedWatts * 110L / 100;
+  private static int addMeterError(int ratedWatts) {
+    return (int) (ratedWatts * 110L / 100);
   }
 }

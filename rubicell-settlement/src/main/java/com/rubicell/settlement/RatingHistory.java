@@ -7,7 +7,6 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.settlement.algorithm.PeriodInterval;
-import com.rubicell.settlement.period.Eligibility;
 import com.rubicell.settlement.period.PeriodFleet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -60,7 +59,8 @@ final class RatingHistory {
   }
 
   /** A battery of {@code fleet} that is expected to send no reading has no eligible one. */
-  Eligibility createEligibility(PeriodInterval interval, PeriodFleet fleet) {
+  RatedEligibility createEligibility(
+      PeriodInterval interval, PeriodFleet fleet, int allowanceJoules) {
     int[] startSeconds = new int[maxChargeWatts.size()];
     for (int battery = 0; battery < startSeconds.length; battery++) {
       startSeconds[battery] =
@@ -87,7 +87,8 @@ final class RatingHistory {
         }
       }
     }
-    return new RatedEligibility(startSeconds, chargeWatts, dischargeWatts, stepsByBattery);
+    return new RatedEligibility(
+        allowanceJoules, startSeconds, chargeWatts, dischargeWatts, stepsByBattery);
   }
 
   private static long toSecond(EntryHeader header) {

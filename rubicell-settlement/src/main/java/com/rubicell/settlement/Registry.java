@@ -15,6 +15,7 @@ import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.period.Eligibility;
+import com.rubicell.settlement.period.EnergyLimits;
 import com.rubicell.settlement.period.PeriodFleet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -162,9 +163,15 @@ public final class Registry {
   }
 
   public Eligibility createEligibility(PeriodInterval interval, PeriodFleet fleet) {
-    return findRuleset(interval.period()).hasSpanRule()
-        ? ratings.createEligibility(interval, fleet)
+    Ruleset ruleset = findRuleset(interval.period());
+    return ruleset.hasSpanRule()
+        ? ratings.createEligibility(
+            interval, fleet, ruleset.hasBaselineRule() ? Ruleset.METER_STEP_JOULES : 0)
         : Eligibility.EVERY_READING;
+  }
+
+  public EnergyLimits createEnergyLimits(PeriodInterval interval, PeriodFleet fleet) {
+    return ratings.createEligibility(interval, fleet, 0).computeLimits();
   }
 
   /** Rejects an entry that follows the close of {@code period}, but is dated before its end. */

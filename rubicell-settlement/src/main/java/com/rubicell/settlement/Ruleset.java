@@ -19,6 +19,9 @@ public sealed interface Ruleset {
 
   int DEFAULT_ATTRIBUTION_GRACE_SECONDS = 30;
 
+  /** The coarsest meter resolution, 10 Wh, that the {@link #hasBaselineRule} settles in full. */
+  int METER_STEP_JOULES = 36_000;
+
   /** The version of {@code pay-as-instructed} with which a new cluster starts. */
   int LATEST_ALGORITHM_VERSION = 3;
 

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Maintains a {@link SpanState}, and turns each span that can no longer change into an input. A
@@ -24,6 +26,9 @@ import java.util.TreeMap;
  * the number of instructions.
  */
 final class SpanTracker {
+  private static final Pattern SPAN_ALGORITHM =
+      Pattern.compile("\\{\"algorithm\":\"(gb-balancing/[23]|pay-as-instructed/[234])\"");
+
   private final NavigableMap<Long, SpanRuleset> rulesetByPeriod = new TreeMap<>();
   private final OpenSpans openSpans = new OpenSpans();
   private final int periodSeconds;
@@ -61,14 +66,13 @@ final class SpanTracker {
 
   /** Matches the name only, because {@link Registry} is what rejects an invalid ruleset. */
   void addRuleset(RulesetEntry entry) {
-    String json = new String(entry.canonicalJson(), StandardCharsets.ISO_8859_1);
-    boolean isGbBalancing =
-        json.startsWith("{\"algorithm\":\"" + Ruleset.GbBalancing.NAME + "/2\"");
-    if (isGbBalancing
-        || json.startsWith("{\"algorithm\":\"" + Ruleset.PayAsInstructed.NAME + "/2\"")
-        || json.startsWith("{\"algorithm\":\"" + Ruleset.PayAsInstructed.NAME + "/3\"")) {
+    Matcher name =
+        SPAN_ALGORITHM.matcher(new String(entry.canonicalJson(), StandardCharsets.ISO_8859_1));
+    if (name.lookingAt()) {
       rulesetByPeriod.put(
-          entry.effectivePeriod(), new SpanRuleset(entry.effectivePeriod(), isGbBalancing));
+          entry.effectivePeriod(),
+          new SpanRuleset(
+              entry.effectivePeriod(), name.group(1).startsWith(Ruleset.GbBalancing.NAME)));
     }
   }
 

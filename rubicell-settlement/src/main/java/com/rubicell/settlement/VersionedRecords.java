@@ -10,14 +10,21 @@ import java.nio.ByteOrder;
  * a non-negative 32-bit integer. A later one starts with its negated version.
  */
 public final class VersionedRecords {
-  private static final int CURRENT_VERSION = 2;
+  /** That of the reading totals of a period under the baseline rule, and of no other record. */
+  public static final int BASELINE_RULE_VERSION = 3;
+
+  private static final int DEFAULT_VERSION = 2;
 
   private VersionedRecords() {}
 
   public static <T> byte[] encodeRecord(Class<T> type, T value) {
+    return encodeRecord(type, value, DEFAULT_VERSION);
+  }
+
+  public static <T> byte[] encodeRecord(Class<T> type, T value, int version) {
     RecordCodec<T> codec = RecordCodec.of(type);
     ByteBuffer output = ByteBuffer.allocate(Math.addExact(Integer.BYTES, codec.computeSize(value)));
-    codec.encode(value, output.order(ByteOrder.LITTLE_ENDIAN).putInt(-CURRENT_VERSION));
+    codec.encode(value, output.order(ByteOrder.LITTLE_ENDIAN).putInt(-version));
     return output.array();
   }
 
@@ -27,9 +34,12 @@ public final class VersionedRecords {
         bytes.length < Integer.BYTES
             ? 0
             : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt();
-    if (prefix < -CURRENT_VERSION) {
+    if (prefix < -BASELINE_RULE_VERSION) {
       throw new FormatException(
-          "the format version must be at most " + CURRENT_VERSION + ", but was " + -(long) prefix);
+          "the format version must be at most "
+              + BASELINE_RULE_VERSION
+              + ", but was "
+              + -(long) prefix);
     }
     return Math.max(1, -prefix);
   }

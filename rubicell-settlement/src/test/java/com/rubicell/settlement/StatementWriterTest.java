@@ -34,11 +34,15 @@ class StatementWriterTest {
               -power,
               Long.MAX_VALUE - 1));
     }
+    var pair =
+        new GbBalancingResult.PairResult(
+            -1, 3, 4, 5, BigInteger.ZERO, BigInteger.ONE, 6, BigInteger.TWO, BigInteger.TEN);
     var energy = new Statement.Energy(1, 2, 3, 4, 5L);
     List<Region> regions =
         List.of(
-            new Region("a", 1, 2, energy, 3, new PayAsInstructedResult(lines, 4, 5, 6), null),
-            new Region("b", 1, 2, energy, 3, new PayAsInstructedResult(List.of(), 4, 5, 6), null),
+            new Region("a", 1, 2, energy, 3, new PayAsInstructedResult(lines, 4, 5, 6), null, null),
+            new Region(
+                "b", 1, 2, energy, 3, new PayAsInstructedResult(List.of(), 4, 5, 6), null, null),
             new Region(
                 "c",
                 1,
@@ -58,7 +62,18 @@ class StatementWriterTest {
                     BigInteger.valueOf(9),
                     BigInteger.TEN,
                     11,
-                    12)));
+                    12,
+                    List.of(pair, pair)),
+                new Statement.Assessment(
+                    1,
+                    2,
+                    3,
+                    new Statement.BaselineMeasurement(4, 5, 6),
+                    BigInteger.TEN,
+                    BigInteger.TWO,
+                    7,
+                    8,
+                    9)));
     var range = new JournalRange(1, 2, 3, createDigest(4), 5, createDigest(6));
     var totals = new Statement.RegionTotals("a", 1, 2, 3);
     var statement =

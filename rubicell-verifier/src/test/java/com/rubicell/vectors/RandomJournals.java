@@ -7,10 +7,13 @@ import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -53,12 +56,17 @@ public final class RandomJournals {
   private final SyntheticJournals journals;
   private final List<Integer> shardByBattery = new ArrayList<>();
   private final List<Long> instructionIndexes = new ArrayList<>(List.of(0L));
+  private final boolean prefersGbBalancing;
+
+  /** A version of {@code pay-as-instructed}. With 4, {@code gb-balancing} has version 3. */
   private final int lastAlgorithmVersion;
+
   private RulesetTimeline rulesets = new RulesetTimeline();
 
   private RandomJournals(
       long seed, int firstAlgorithmVersion, int lastAlgorithmVersion, Consumer<Entry> consumer) {
     this.lastAlgorithmVersion = lastAlgorithmVersion;
+    prefersGbBalancing = seed % 2 == 0;
     random = new SplittableRandom(seed);
     periodSeconds = selectValue(List.of(6, 30, 60, 300, 1800));
     maxWatts = selectValue(List.of(9L, 5_000L, 20_000_000L, 6_000_000_000L));
@@ -87,6 +95,14 @@ public final class RandomJournals {
   /** Like {@link #writeSpanJournals}, but every ruleset has {@code pay-as-instructed/3}. */
   public static void writeReversalJournals(long seed, Consumer<Entry> consumer) {
     new RandomJournals(seed, 3, 3, consumer).writeRanges();
+  }
+
+  /**
+   * Like {@link #writeSpanJournals}, under the baseline rule and with its entries. An odd seed has
+   * {@code pay-as-instructed/4}, and an even one {@code gb-balancing/3}.
+   */
+  public static void writeBaselineJournals(long seed, Consumer<Entry> consumer) {
+    new RandomJournals(seed, 4, 4, consumer).writeRanges();
   }
 
   private void writeRanges() {
@@ -126,7 +142,7 @@ public final class RandomJournals {
   private void writeEvent() {
     long futurePeriod = getCurrentPeriod() + random.nextInt(1, 4);
     int[] batteries = {random.nextInt(shardByBattery.size())};
-    switch (random.nextInt(lastAlgorithmVersion == 1 ? 32 : 38)) {
+    switch (random.nextInt(lastAlgorithmVersion == 1 ? 32 : lastAlgorithmVersion < 4 ? 38 : 46)) {
       case 0 -> enrolBatteries();
       case 1 -> publishRuleset(futurePeriod, rulesets.hasSpanRule() ? lastAlgorithmVersion : 1);
       case 2 ->
@@ -160,8 +176,40 @@ public final class RandomJournals {
           instructionIndexes.add(
               journals.appendConstantInstruction(
                   "i-" + instructionIndexes.size(), drawRegion(), 0, 1, 0));
+      case 38, 39, 40, 41 -> writeMeasuredBaseline(getCurrentPeriod() + random.nextInt(2));
+      case 42, 43 -> writeLadder(futurePeriod - 1);
+      case 44, 45 ->
+          journals.appendEntry(
+              new OfflineBatteries(
+                  CALLER,
+                  futurePeriod - 1,
+                  random.ints(4, -1, shardByBattery.size() + 1).toArray()));
       default -> writeReadings();
     }
+  }
+
+  private void writeMeasuredBaseline(long period) {
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER,
+            period,
+            IntStream.rangeClosed(0, drawRegion())
+                .mapToObj(region -> new MeasuredBaseline.Measurement(region, drawWatts(), 0, 10))
+                .toList()));
+  }
+
+  private void writeLadder(long period) {
+    List<BidOfferLadders.Pair> pairs =
+        IntStream.of(-4, -2, -1, 1, 2, 3)
+            .filter(pairId -> Math.abs(pairId) == 2 || random.nextBoolean())
+            .mapToObj(
+                pairId ->
+                    new BidOfferLadders.Pair(
+                        pairId, Math.abs(drawWatts()) / 2, drawPrice(), drawPrice()))
+            .toList();
+    journals.appendEntry(
+        new BidOfferLadders(
+            CALLER, period, List.of(new BidOfferLadders.RegionLadder(drawRegion(), pairs))));
   }
 
   private void enrolBatteries() {
@@ -169,7 +217,7 @@ public final class RandomJournals {
       journals.addShard();
     }
     int shard = random.nextInt(journals.getShardCount());
-    int batteryCount = random.nextInt(1, 4);
+    int batteryCount = random.nextInt(1, lastAlgorithmVersion < 4 ? 4 : 14);
     long fromSecond = journals.getTimeMillis() / 1000 - random.nextInt(3 * periodSeconds);
     if (lastAlgorithmVersion == 1) {
       journals.enrolBatteries(selectValue(REGION_IDS), shard, batteryCount, fromSecond);
@@ -229,6 +277,9 @@ public final class RandomJournals {
 
   private Ruleset createRuleset(int algorithmVersion) {
     int graceSeconds = selectValue(List.of(0, 1, 30, Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS));
+    if (algorithmVersion == 4 && prefersGbBalancing) {
+      return new Ruleset.GbBalancing(3, drawPrice(), graceSeconds);
+    }
     return algorithmVersion < 3 && random.nextInt(3) == 0
         ? new Ruleset.GbBalancing(algorithmVersion, drawPrice(), graceSeconds)
         : new Ruleset.PayAsInstructed(
@@ -304,7 +355,8 @@ public final class RandomJournals {
         batch.addReading(battery, second, joules + random.nextInt(3), instructionIndex);
       }
     }
-    journals.appendReadings(shard, period, batch.encode());
+    boolean isEarly = lastAlgorithmVersion == 4 && random.nextInt(3) == 0;
+    journals.appendReadings(shard, period, isEarly ? batch.encodeEarly() : batch.encode());
   }
 
   private long getCurrentPeriod() {

@@ -16,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2]|gb-balancing[-2]|peak-COUNT-SECONDS|[spans-|reversals-]SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2]|gb-balancing[-2]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -52,6 +52,15 @@ public final class VectorWriter {
       case String _ when name.startsWith("reversals-") ->
           RandomJournals.writeReversalJournals(
               Long.parseLong(name.substring("reversals-".length())), settler::appendEntry);
+      case String _ when name.startsWith("baselines-") ->
+          RandomJournals.writeBaselineJournals(
+              Long.parseLong(name.substring("baselines-".length())), settler::appendEntry);
+      case String _ when name.startsWith("homes-") ->
+          HouseholdJournals.writeJournals(
+              Long.parseLong(name.substring("homes-".length())),
+              HouseholdJournals.Output.NEAR_LEVEL,
+              HouseholdJournals.Arrival.IN_CORRECTIONS,
+              settler::appendEntry);
       default -> RandomJournals.writeJournals(Long.parseLong(name), settler::appendEntry);
     }
     BundleSigner.writeTrustFile(directory);

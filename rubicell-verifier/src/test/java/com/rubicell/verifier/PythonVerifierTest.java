@@ -19,7 +19,10 @@ class PythonVerifierTest {
   static Stream<String> listVectorNames() {
     return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4))
         .mapToObj(seed -> Long.toString(100 + seed))
-        .flatMap(name -> Stream.of(name, "spans-" + name, "reversals-" + name));
+        .flatMap(
+            name ->
+                Stream.of("", "spans-", "reversals-", "baselines-", "homes-")
+                    .map(prefix -> prefix + name));
   }
 
   /** Few seeds have reversals worth a penny: 4 and 8 pay them, 9 does not, and 264 pays a part. */

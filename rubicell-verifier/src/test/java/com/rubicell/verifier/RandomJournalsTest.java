@@ -45,8 +45,27 @@ class RandomJournalsTest {
     } else {
       RandomJournals.writeSpanJournals(seed, entries::add);
     }
-    var settler = new SyntheticSettler(directory.resolve("store"), 1);
+    for (Statement statement : settleAndVerify(entries, directory)) {
+      compareWithReferenceModel(entries, statement);
+    }
+  }
 
+  /** The Python verifier is the reference for these algorithms. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void settlesAsTheFullReplayDoesUnderTheBaselineRule(long seed, @TempDir Path directory)
+      throws IOException {
+    var entries = new ArrayList<Entry>();
+    RandomJournals.writeBaselineJournals(seed, entries::add);
+    for (Statement statement : settleAndVerify(entries, directory)) {
+      assertEquals("rubicell-statement/3", statement.format());
+    }
+  }
+
+  private static List<Statement> settleAndVerify(List<Entry> entries, Path directory)
+      throws IOException {
+    var settler = new SyntheticSettler(directory.resolve("store"), 1);
+    var statements = new ArrayList<Statement>();
     var verifier = BundleVerifier.forTrustFile(BundleSigner.writeTrustFile(directory), 2);
     var latestByPeriod = new HashMap<Long, SettledStatement>();
     for (SettledStatement settled : settleOnArrival(settler, entries)) {
@@ -56,11 +75,12 @@ class RandomJournalsTest {
       assertArrayEquals(settled.json(), new JsonCanonicalizer(settled.json()).getEncodedUTF8());
       assertEquals(statement, Statement.parse(settled.json()));
       assertArrayEquals(statement.toCanonicalJson(), settled.json());
-      compareWithReferenceModel(entries, statement);
+      statements.add(statement);
       checkCorrection(latestByPeriod.put(statement.period(), settled), statement);
     }
     assertFalse(latestByPeriod.isEmpty());
     assertEquals(latestByPeriod.size(), verifier.finish().latestRevisions().size());
+    return statements;
   }
 
   private static List<SettledStatement> settleOnArrival(

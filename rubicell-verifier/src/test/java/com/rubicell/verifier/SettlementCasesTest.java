@@ -108,7 +108,8 @@ class SettlementCasesTest {
             BigInteger.valueOf(22_800),
             BigInteger.valueOf(-3200),
             -368,
-            -1433),
+            -1433,
+            null),
         revisions.get(0).regions().getFirst().gbBalancing());
     assertEquals(List.of(17_799L, 19_239L), revisions.stream().map(Statement::netPence).toList());
     assertEquals(1440, revisions.get(1).correction().netPence());
@@ -148,7 +149,8 @@ class SettlementCasesTest {
             BigInteger.ZERO,
             BigInteger.valueOf(-4000),
             -6000,
-            10_000),
+            10_000,
+            null),
         revisions.get(0).regions().getFirst().gbBalancing());
     assertEquals(-5000, revisions.get(1).netPence());
   }

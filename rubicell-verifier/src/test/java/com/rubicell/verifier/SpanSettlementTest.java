@@ -355,7 +355,8 @@ class SpanSettlementTest {
             BigInteger.valueOf(810),
             BigInteger.valueOf(-144),
             -99,
-            -495),
+            -495,
+            null),
         settleJournals(
                 new Ruleset.GbBalancing(2, 10_000_000, 30), SpanSettlementTest::appendCutRamp)
             .getFirst()

@@ -238,8 +238,8 @@ class VerifierCommandsTest {
         .assertResult(
             1,
             "/regions/0/pay_as_instructed/lines/0/amount_pence is \"4014\", but the replay gives \"4013\"");
-    Files.writeString(file, original.replace("statement/1", "statement/3"));
-    verifyBundles(correction).assertResult(1, "but was rubicell-statement/3");
+    Files.writeString(file, original.replace("statement/1", "statement/4"));
+    verifyBundles(correction).assertResult(1, "but was rubicell-statement/4");
   }
 
   @Test

@@ -62,7 +62,8 @@ public sealed interface DispatchEntry
         CarriedPrices,
         SigningKeyRetirement,
         BidOfferLadders,
-        MeasuredBaseline {
+        MeasuredBaseline,
+        OfflineBatteries {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -51,6 +51,7 @@ public enum DispatchEntryType {
   SYSTEM_PRICE_VERSION(52, SystemPriceVersion.class),
   BID_OFFER_LADDERS(54, BidOfferLadders.class),
   MEASURED_BASELINE(55, MeasuredBaseline.class),
+  OFFLINE_BATTERIES(56, OfflineBatteries.class),
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
   TRIMMED_RESPLIT(59, TrimmedResplit.class, 5),

@@ -4,6 +4,7 @@ import com.rubicell.model.column.ReadingColumnReader;
 import com.rubicell.model.column.Varints;
 import com.rubicell.protocol.FormatException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * A reusable decoder of a metering entry's payload: readings of the period in the entry's header.
@@ -22,10 +23,16 @@ public final class ReadingBatch {
   /** The instruction index of a reading that follows no instruction. */
   public static final long NO_INSTRUCTION = 0;
 
+  /** Ends the payload of a batch of early readings. */
+  static final byte EARLY_MARKER = 1;
+
+  private static final byte[] NO_PAYLOAD = new byte[0];
+
   private final ReadingColumnReader columns = new ReadingColumnReader();
   private int readingCount;
   private int groupCount;
   private boolean hasAscendingBatteries;
+  private byte[] earlyPayload = NO_PAYLOAD;
   private int[] batteryIndexes = new int[0];
   private int[] secondOffsets = new int[0];
   private int[] energyJoules = new int[0];
@@ -73,7 +80,9 @@ public final class ReadingBatch {
       throw new FormatException(
           "reading count is " + readingCount + ", but the groups hold " + start + " readings");
     }
-    if (input.hasRemaining()) {
+    boolean isEarly = input.remaining() == 1 && buffer[input.position()] == EARLY_MARKER;
+    earlyPayload = isEarly ? Arrays.copyOfRange(buffer, offset, offset + length) : NO_PAYLOAD;
+    if (input.hasRemaining() && !isEarly) {
       throw new FormatException(
           "a reading batch is followed by " + input.remaining() + " unexpected bytes");
     }
@@ -81,6 +90,16 @@ public final class ReadingBatch {
 
   public int getReadingCount() {
     return readingCount;
+  }
+
+  /** Returns whether the readings arrived before their seconds, and so yield to any other. */
+  public boolean isEarly() {
+    return earlyPayload.length > 0;
+  }
+
+  /** Returns a copy of an early batch's payload that the caller may keep. */
+  public byte[] getEarlyPayload() {
+    return earlyPayload;
   }
 
   public int[] getBatteryIndexes() {

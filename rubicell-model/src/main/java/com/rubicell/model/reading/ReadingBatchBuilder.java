@@ -58,6 +58,14 @@ public final class ReadingBatchBuilder {
     return batteryIndexes.size();
   }
 
+  /** Like {@link #encode}, for readings that arrived before their seconds. */
+  public byte[] encodeEarly() {
+    byte[] payload = encode();
+    byte[] markedPayload = Arrays.copyOf(payload, payload.length + 1);
+    markedPayload[payload.length] = ReadingBatch.EARLY_MARKER;
+    return markedPayload;
+  }
+
   public byte[] encode() {
     int readingCount = getReadingCount();
     long[] instructions = instructionByCode.toLongArray();

@@ -1,7 +1,7 @@
 package com.rubicell.settlement.algorithm;
 
 /**
- * A part of an accepted instruction, which {@code gb-balancing/2} bills even if it was displaced.
+ * A part of an accepted instruction, which {@code gb-balancing} bills even if it was displaced.
  *
  * @param displacingIndex the entry that displaced it, or {@link #NOT_DISPLACED}
  */

@@ -5,10 +5,12 @@ import com.rubicell.settlement.Rounding;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult.Line;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * {@code pay-as-instructed} for one region, as in docs/spec/algorithms.md. All versions are frozen:
@@ -29,11 +31,17 @@ public final class PayAsInstructedAlgorithm {
   private BigInteger chargeValue = BigInteger.ZERO;
   private BigInteger deliveredInstructedJoules = BigInteger.ZERO;
 
-  /** Computes the instructed energy and its amounts, which need no readings. */
+  /**
+   * Computes the instructed energy and its amounts, which need no readings.
+   *
+   * @param baseline present under the baseline rule, which pays only for {@code acceptedSpans}
+   */
   public PayAsInstructedAlgorithm(
       Ruleset.PayAsInstructed ruleset,
       PeriodInterval interval,
-      List<RegionInstruction> instructions) {
+      List<RegionInstruction> instructions,
+      Optional<RegionBaseline> baseline,
+      List<AcceptedSpan> acceptedSpans) {
     this.instructions = instructions;
     this.ruleset = ruleset;
     this.interval = interval;
@@ -45,24 +53,53 @@ public final class PayAsInstructedAlgorithm {
     isInForceByLine = new boolean[instructions.size()];
     long startMillis = interval.toMillis(0);
     long endMillis = interval.toMillis(interval.seconds());
+    RegionBaseline subtracted =
+        baseline.orElseGet(() -> new RegionBaseline(interval, List.of(), Optional.empty()));
+    var acceptedIndexes = new LongOpenHashSet(acceptedSpans.size());
+    acceptedSpans.forEach(span -> acceptedIndexes.add(span.instruction().entryIndex()));
     for (int i = 0; i < instructions.size(); i++) {
       RegionInstruction instruction = instructions.get(i);
       isInForceByLine[i] = instruction.isInForceDuring(startMillis, endMillis);
-      if (isInForceByLine[i]) {
-        instructedJoulesByLine[i] = addInstructedEnergy(instruction);
+      if (baseline.isEmpty()
+          ? isInForceByLine[i]
+          : acceptedIndexes.contains(instruction.entryIndex())) {
+        instructedJoulesByLine[i] = addInstructedEnergy(instruction, subtracted);
         amountPenceByLine[i] = rounder.roundProduct(instructedJoulesByLine[i], instruction.price());
       }
     }
   }
 
   /**
-   * Settles the region. Call it once.
+   * Settles the region under version 1 to 3. Call it once.
    *
    * @param deliveredJoules the energy attributed to each instruction
    * @param attributedJoulesBySecond the energy attributed to any of them, by second offset
    */
   public PayAsInstructedResult settleRegion(
       long[] deliveredJoules, long[] attributedJoulesBySecond) {
+    for (int start = 0; start < interval.seconds(); start += ruleset.assessmentWindowS()) {
+      for (int direction : new int[] {1, -1}) {
+        long attributed = 0;
+        for (int second = start; second < start + ruleset.assessmentWindowS(); second++) {
+          if (instructedSeconds[second].getNetJoules().signum() == direction) {
+            attributed = Math.addExact(attributed, direction * attributedJoulesBySecond[second]);
+          }
+        }
+        assessWindow(start, direction, BigInteger.valueOf(attributed));
+      }
+    }
+    return createResult(deliveredJoules);
+  }
+
+  /** Like the other overload, under the baseline rule. */
+  public PayAsInstructedResult settleRegion(long[] deliveredJoules, List<WindowDelivery> windows) {
+    for (WindowDelivery window : windows) {
+      assessWindow(window.startSecond(), window.direction(), window.minJoules());
+    }
+    return createResult(deliveredJoules);
+  }
+
+  private PayAsInstructedResult createResult(long[] deliveredJoules) {
     var lines = new ArrayList<Line>();
     var totalPence = new ExactSum();
     for (int i = 0; i < instructions.size(); i++) {
@@ -79,10 +116,6 @@ public final class PayAsInstructedAlgorithm {
                 amountPenceByLine[i]));
       }
     }
-    for (int start = 0; start < interval.seconds(); start += ruleset.assessmentWindowS()) {
-      assessWindow(start, 1, attributedJoulesBySecond);
-      assessWindow(start, -1, attributedJoulesBySecond);
-    }
     if (ruleset.algorithmVersion() >= 3) {
       chargeValue = chargeValue.add(computeReversalCharge());
     }
@@ -93,23 +126,19 @@ public final class PayAsInstructedAlgorithm {
         rounder.roundValue(chargeValue.negate()).negate().longValueExact());
   }
 
-  private long addInstructedEnergy(RegionInstruction instruction) {
-    long startMillis = instruction.span().startMillis();
-    long endMillis = instruction.span().endMillis();
-    int endSecond = interval.ceilToOffset(endMillis);
+  private long addInstructedEnergy(RegionInstruction instruction, RegionBaseline baseline) {
     var totalJoules = new ExactSum();
-    for (int second = interval.floorToOffset(startMillis); second < endSecond; second++) {
-      long joules =
-          instruction
-              .profile()
-              .integrateJoules(
-                  Math.max(startMillis, interval.toMillis(second)),
-                  Math.min(endMillis, interval.toMillis(second + 1L)));
-      if (joules != 0) {
-        totalJoules.add(joules);
-        instructedSeconds[second].addEnergy(joules, instruction.price());
-      }
-    }
+    boolean needsBaseline = ruleset.hasBaselineRule();
+    Deviations.visitSeconds(
+        instruction,
+        interval,
+        baseline,
+        (second, joules) -> {
+          if (joules != 0 && (!needsBaseline || baseline.coversSecond(second))) {
+            totalJoules.add(joules);
+            instructedSeconds[second].addEnergy(joules, instruction.price());
+          }
+        });
     return totalJoules.getValue().longValueExact();
   }
 
@@ -132,20 +161,17 @@ public final class PayAsInstructedAlgorithm {
   }
 
   /** Assesses the seconds of one window whose instructed total has the sign {@code direction}. */
-  private void assessWindow(int startSecond, int direction, long[] attributedJoulesBySecond) {
+  private void assessWindow(int startSecond, int direction, BigInteger delivered) {
     BigInteger instructed = BigInteger.ZERO;
-    long attributed = 0;
     BigInteger rate = BigInteger.valueOf(ruleset.nonDeliveryPrice());
     for (int second = startSecond; second < startSecond + ruleset.assessmentWindowS(); second++) {
       BigInteger joules = instructedSeconds[second].getNetJoules();
       if (joules.signum() == direction) {
         instructed = instructed.add(joules.abs());
-        attributed = Math.addExact(attributed, direction * attributedJoulesBySecond[second]);
         rate = rate.max(instructedSeconds[second].getRate());
       }
     }
-    BigInteger shortfall =
-        instructed.subtract(BigInteger.valueOf(Math.max(attributed, 0))).max(BigInteger.ZERO);
+    BigInteger shortfall = instructed.subtract(delivered.max(BigInteger.ZERO)).max(BigInteger.ZERO);
     deliveredInstructedJoules = deliveredInstructedJoules.add(instructed.subtract(shortfall));
     BigInteger tolerance = instructed.multiply(BigInteger.valueOf(ruleset.toleranceBp()));
     if (shortfall.multiply(BASIS_POINTS).compareTo(tolerance) > 0) {

@@ -27,6 +27,11 @@ public record PowerProfile(long[] timesMillis, long[] watts) {
     return timesMillis[timesMillis.length - 1];
   }
 
+  /** Returns the energy of a second that lies within the profile. */
+  long integrateSecond(PeriodInterval interval, int secondOffset) {
+    return integrateJoules(interval.toMillis(secondOffset), interval.toMillis(secondOffset + 1L));
+  }
+
   /**
    * Returns the exact integral over {@code [fromMillis, toMillis)}, rounded once. The interval is
    * not empty, is at most one second long and lies within the profile.

@@ -21,4 +21,23 @@ public record RegionInstruction(
   public boolean isInForceDuring(long fromMillis, long toMillis) {
     return Math.max(fromMillis, span.startMillis()) < Math.min(toMillis, span.endMillis());
   }
+
+  /** Rounds every time up to a whole second, as {@code gb-balancing} does. */
+  RegionInstruction roundUpToSeconds() {
+    long[] timesMillis = profile.timesMillis().clone();
+    for (int i = 0; i < timesMillis.length; i++) {
+      timesMillis[i] = roundUpToSecond(timesMillis[i]);
+    }
+    return new RegionInstruction(
+        instructionId,
+        entryIndex,
+        price,
+        new PowerProfile(timesMillis, profile.watts()),
+        new Span(roundUpToSecond(span.startMillis()), roundUpToSecond(span.endMillis())),
+        hasExpiredSuccessor);
+  }
+
+  private static long roundUpToSecond(long timeMillis) {
+    return timeMillis - Math.ceilMod(timeMillis, PeriodInterval.MILLIS_PER_SECOND);
+  }
 }

@@ -16,7 +16,7 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
 
   private static final int TYPICAL_ROW_BYTES = 48;
 
-  public static BatteryTotalsCsv encodeTotals(PeriodFleet fleet, ReadingTotals totals) {
+  public static BatteryTotalsCsv encodeTotals(PeriodFleet fleet, BatteryTotals totals) {
     var csv = new AsciiBuffer(HEADER.length() + fleet.getBatteryCount() * TYPICAL_ROW_BYTES);
     csv.appendText(HEADER);
     for (int battery : fleet.indexesSortedById()) {
@@ -26,17 +26,13 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
     return new BatteryTotalsCsv(bytes, Digest.compute(bytes));
   }
 
-  /**
-   * Encodes only the rows that a correction adds or changes, given the previous revision's reading
-   * counts.
-   */
+  /** Encodes only the rows that a correction adds or changes. */
   public static byte[] encodeChangedRows(
-      PeriodFleet fleet, ReadingTotals totals, int[] previousCounts) {
+      PeriodFleet fleet, BatteryTotals totals, BatteryTotals previous) {
     var csv = new AsciiBuffer(HEADER.length());
     csv.appendText(HEADER);
     for (int battery : fleet.indexesSortedById()) {
-      if (battery >= previousCounts.length
-          || previousCounts[battery] != totals.getReadingCount(battery)) {
+      if (battery >= previous.words().length || totals.differsFrom(previous, battery)) {
         writeRow(csv, fleet, totals, battery);
       }
     }
@@ -45,7 +41,7 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
 
   /** Writes the row of {@code battery}, if it has one. */
   private static void writeRow(
-      AsciiBuffer csv, PeriodFleet fleet, ReadingTotals totals, int battery) {
+      AsciiBuffer csv, PeriodFleet fleet, BatteryTotals totals, int battery) {
     if (totals.getReadingCount(battery) == 0 && fleet.expectedReadingCounts()[battery] == 0) {
       return;
     }
@@ -54,8 +50,8 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
     csv.appendNumber(totals.getReadingCount(battery)).appendCharacter(',');
     csv.appendNumber(fleet.expectedReadingCounts()[battery]).appendCharacter(',');
     csv.appendNumber(totals.getMeteredJoules(battery)).appendCharacter(',');
-    csv.appendNumber(totals.getUninstructedJoules(battery)).appendCharacter(',');
-    csv.appendNumber(totals.getInvalidJoules(battery)).appendCharacter('\n');
+    csv.appendNumber(totals.uninstructedJoules()[battery]).appendCharacter(',');
+    csv.appendNumber(totals.invalidJoules()[battery]).appendCharacter('\n');
   }
 
   /** A hyphen is the only character of an id with which a spreadsheet starts a formula. */

@@ -35,6 +35,10 @@ public final class CountedReadings {
     return (mask & bit) == 0;
   }
 
+  void remove(int batteryIndex, int secondOffset) {
+    getMasks(secondOffset)[batteryIndex] &= ~(1 << secondOffset);
+  }
+
   /**
    * Adds the pairs of two columns until one is present, and returns its offset or {@code end}. The
    * seconds lie in {@code [minSecond, maxSecond]}, which spans at most two blocks.

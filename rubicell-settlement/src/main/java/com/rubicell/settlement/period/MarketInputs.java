@@ -2,15 +2,23 @@ package com.rubicell.settlement.period;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.AcceptedSpan;
-import com.rubicell.settlement.algorithm.GbBalancingAlgorithm.Prices;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.PowerProfile;
+import com.rubicell.settlement.algorithm.RegionBaseline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,22 +28,45 @@ import java.util.TreeMap;
 /** One period's baselines and prices. A newer entry replaces the values of the regions it names. */
 public final class MarketInputs {
   private final Map<Integer, List<PowerProfile>> baselineByRegion = new TreeMap<>();
-  private final Map<Integer, RegionPrices> pricesByRegion = new TreeMap<>();
+  private final Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
+  private final Map<Integer, RegionLadder> ladderByRegion = new TreeMap<>();
+  private final List<OfflineList> offlineLists = new ArrayList<>();
   private final PeriodInterval interval;
+  private final boolean hasBaselineRule;
   private final List<RegionSchedule> schedules;
   private Optional<Long> systemPrice = Optional.empty();
 
+  /** Batteries that were journaled as offline before the second offset {@code startSecond}. */
+  record OfflineList(int startSecond, int[] batteryIndexes) {}
+
   /** Applies the period's market entries, which are in journal order. */
-  MarketInputs(PeriodInputs inputs, List<Entry> entries) {
-    interval = inputs.interval();
-    schedules = inputs.schedules();
+  MarketInputs(
+      PeriodInterval interval,
+      Ruleset ruleset,
+      List<RegionSchedule> schedules,
+      List<Entry> entries) {
+    this.interval = interval;
+    this.schedules = schedules;
+    hasBaselineRule = ruleset.hasBaselineRule();
     for (Entry entry : entries) {
       long index = entry.header().index();
-      boolean isBeforePeriod = entry.header().timeMillis() < interval.toMillis(0);
+      long timeMillis = entry.header().timeMillis();
+      boolean isBeforePeriod = timeMillis < interval.toMillis(0);
       switch (DispatchEntry.decode(entry).orElseThrow()) {
         case SystemPrice price -> systemPrice = Optional.of(price.price());
         case Baseline baseline when isBeforePeriod -> applyBaseline(index, baseline);
-        case BidOfferPrices prices -> applyPrices(index, isBeforePeriod, prices);
+        case MeasuredBaseline baseline when hasBaselineRule ->
+            baseline.regions().forEach(region -> applyMeasurement(index, region));
+        case BidOfferPrices prices ->
+            prices
+                .regions()
+                .forEach(
+                    region -> applyLadder(index, isBeforePeriod, RegionLadder.fromPrices(region)));
+        case BidOfferLadders ladders ->
+            ladders.regions().forEach(region -> applyLadder(index, isBeforePeriod, region));
+        case OfflineBatteries offline ->
+            offlineLists.add(
+                new OfflineList(interval.ceilToOffset(timeMillis), offline.batteryIndexes()));
         default -> {}
       }
     }
@@ -46,20 +77,27 @@ public final class MarketInputs {
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
         || entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
+        || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber()
         || entryType == DispatchEntryType.SYSTEM_PRICE.getNumber();
   }
 
-  List<PowerProfile> getBaselineSegments(int regionIndex) {
-    return baselineByRegion.getOrDefault(regionIndex, List.of());
+  RegionBaseline createBaseline(int regionIndex) {
+    return new RegionBaseline(
+        interval,
+        baselineByRegion.getOrDefault(regionIndex, List.of()),
+        Optional.ofNullable(measurementByRegion.get(regionIndex)));
   }
 
-  Prices getPrices(int regionIndex, long appliedSystemPrice) {
+  RegionLadder getLadder(int regionIndex) {
     List<AcceptedSpan> spans = schedules.get(regionIndex).acceptedSpans();
     long defaultPrice = spans.isEmpty() ? 0 : spans.getFirst().instruction().price();
-    RegionPrices prices =
-        pricesByRegion.getOrDefault(
-            regionIndex, new RegionPrices(regionIndex, defaultPrice, defaultPrice));
-    return new Prices(prices.offerPrice(), prices.bidPrice(), appliedSystemPrice);
+    return ladderByRegion.getOrDefault(
+        regionIndex,
+        RegionLadder.fromPrices(new RegionPrices(regionIndex, defaultPrice, defaultPrice)));
+  }
+
+  List<OfflineList> getOfflineLists() {
+    return offlineLists;
   }
 
   Optional<Long> getSystemPrice() {
@@ -72,14 +110,19 @@ public final class MarketInputs {
         : RegionSchedule.NOT_FIXED;
   }
 
-  private void applyPrices(long entryIndex, boolean isBeforePeriod, BidOfferPrices prices) {
-    for (RegionPrices region : prices.regions()) {
-      long fixingIndex = getFixingIndex(region.regionIndex());
-      if (entryIndex < fixingIndex && isBeforePeriod) {
-        pricesByRegion.put(region.regionIndex(), region);
-      } else if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
-        pricesByRegion.putIfAbsent(region.regionIndex(), region);
-      }
+  private void applyLadder(long entryIndex, boolean isBeforePeriod, RegionLadder ladder) {
+    long fixingIndex = getFixingIndex(ladder.regionIndex());
+    if (entryIndex < fixingIndex && isBeforePeriod) {
+      ladderByRegion.put(ladder.regionIndex(), ladder);
+    } else if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
+      ladderByRegion.putIfAbsent(ladder.regionIndex(), ladder);
+    }
+  }
+
+  private void applyMeasurement(long entryIndex, Measurement measurement) {
+    long fixingIndex = getFixingIndex(measurement.regionIndex());
+    if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
+      measurementByRegion.put(measurement.regionIndex(), measurement);
     }
   }
 
@@ -88,6 +131,15 @@ public final class MarketInputs {
     for (Baseline.Segment segment : baseline.segments()) {
       if (entryIndex >= getFixingIndex(segment.regionIndex())) {
         continue;
+      }
+      if (hasBaselineRule) {
+        for (long watts : new long[] {segment.startWatts(), segment.endWatts()}) {
+          Fields.requireRange(
+              "a baseline's watts",
+              watts,
+              -InstructionRequest.MAX_WATTS,
+              InstructionRequest.MAX_WATTS);
+        }
       }
       long[] timesMillis = {
         interval.toMillis(segment.startOffsetSeconds()),

@@ -1,5 +1,6 @@
 package com.rubicell.settlement.period;
 
+import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
@@ -9,13 +10,15 @@ import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionInstruction;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * The ruleset, fleet and instructions that one revision applies to its readings. Immutable.
+ * The ruleset, fleet, instructions and prices that one revision applies to its readings. Immutable.
  *
  * @param schedules by region index
+ * @param assessmentPlan present under the baseline rule
  */
 public record PeriodInputs(
     String clusterId,
@@ -24,16 +27,23 @@ public record PeriodInputs(
     PeriodFleet fleet,
     List<RegionSchedule> schedules,
     Attribution attribution,
-    Eligibility eligibility) {
+    Eligibility eligibility,
+    MarketInputs market,
+    Optional<AssessmentPlan> assessmentPlan) {
 
   /**
    * Assembles the inputs.
    *
    * @param registry as of the seal that yields the revision
    * @param closingInputs as of the cut of the seal that closed the period, before any expired
+   * @param marketEntries all of the period's market entries so far, in journal order
    */
   public static PeriodInputs create(
-      long period, Registry registry, CarriedInputs closingInputs, ParallelMapper mapper) {
+      long period,
+      Registry registry,
+      CarriedInputs closingInputs,
+      List<Entry> marketEntries,
+      ParallelMapper mapper) {
     var interval = new PeriodInterval(period, registry.getGenesis().periodSeconds());
     Fields.requireEqual(
         "the carried periodSeconds", closingInputs.periodSeconds(), interval.seconds());
@@ -55,6 +65,19 @@ public record PeriodInputs(
       // An invalid fleet replaces the errors that follow from it.
       fleet = fleetSupplier.get();
     }
+    var market = new MarketInputs(interval, ruleset, schedules, marketEntries);
+    Optional<AssessmentPlan> assessmentPlan =
+        ruleset.hasBaselineRule()
+            ? Optional.of(
+                new AssessmentPlan(
+                    interval,
+                    ruleset,
+                    schedules,
+                    market,
+                    fleet,
+                    registry.createEnergyLimits(interval, fleet),
+                    mapper))
+            : Optional.empty();
     return new PeriodInputs(
         registry.getGenesis().clusterId(),
         interval,
@@ -62,7 +85,20 @@ public record PeriodInputs(
         fleet,
         schedules,
         new Attribution(interval, ruleset.attributionGraceS(), schedules),
-        eligibility.get());
+        eligibility.get(),
+        market,
+        assessmentPlan);
+  }
+
+  /**
+   * Returns whether totals of the seconds before {@code endSecond} also hold under {@code later}. A
+   * cancellation can change which entry fixed a baseline, and with it a past second's direction.
+   */
+  public boolean agreesWith(PeriodInputs later, int endSecond) {
+    return assessmentPlan.isPresent() == later.assessmentPlan.isPresent()
+        && assessmentPlan
+            .map(plan -> plan.agreesWith(later.assessmentPlan.orElseThrow(), endSecond))
+            .orElse(true);
   }
 
   /**

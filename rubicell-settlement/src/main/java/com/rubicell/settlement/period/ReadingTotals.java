@@ -4,21 +4,22 @@ import com.rubicell.model.column.Varints;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.settlement.VersionedRecords;
+import com.rubicell.settlement.algorithm.WindowDelivery;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a statement needs from a period's readings. The first reading added for a
- * (battery, second) counts, and any other is a duplicate.
+ * (battery, second) counts, and any other is a duplicate. Under the baseline rule, early readings
+ * come after all others.
  *
  * <p>The sums need no overflow checks: each has fewer than 2^31 terms of 32 bits, except that of a
  * line, which is checked. Not thread-safe; threads fill one instance each and {@link #merge} them.
  */
 public final class ReadingTotals {
-  /** A battery's reading count shares a word with its energy, so a reading touches one word. */
-  private static final int COUNT_BITS = 16;
-
   /** The most seconds for which a vectorized pass each beats one scalar pass. */
   private static final int MAX_PASS_COUNT = 8;
 
@@ -30,12 +31,21 @@ public final class ReadingTotals {
   private final Eligibility eligibility;
   private final int periodSeconds;
   private final CountedReadings countedReadings;
+
+  /** The {@link ReadingWord} of the readings that are not in {@link #windowSums}. */
   private final long[] joulesAndCountByBattery;
+
   private final long[] uninstructedJoulesByBattery;
   private final long[] invalidJoulesByBattery;
   private final long[] attributedJoulesByRegionAndSecond;
   private final long[] deliveredJoulesByLine;
   private final long[] ineligibleJoulesByRegion;
+  private final @Nullable WindowSums windowSums;
+  private final EarlyReadings earlyReadings;
+
+  /** The words to which each second of the current run adds. */
+  private final long[][] wordsByRunSecond = new long[MAX_PASS_COUNT][];
+
   private long duplicateCount;
 
   private record Snapshot(
@@ -43,6 +53,9 @@ public final class ReadingTotals {
       List<byte[]> batterySums,
       List<long[]> otherSums,
       long duplicateCount) {}
+
+  private record BaselineRuleSnapshot(
+      Snapshot totals, WindowSums.Snapshot windowSums, List<EarlyReadings.Batch> earlyBatches) {}
 
   public ReadingTotals(PeriodInputs inputs) {
     fleet = inputs.fleet();
@@ -53,8 +66,11 @@ public final class ReadingTotals {
     joulesAndCountByBattery = new long[fleet.getBatteryCount()];
     uninstructedJoulesByBattery = new long[fleet.getBatteryCount()];
     invalidJoulesByBattery = new long[fleet.getBatteryCount()];
+    windowSums = inputs.assessmentPlan().map(plan -> new WindowSums(plan, fleet)).orElse(null);
+    earlyReadings = new EarlyReadings(periodSeconds);
     attributedJoulesByRegionAndSecond =
-        new long[Math.multiplyExact(fleet.regionIds().size(), periodSeconds)];
+        new long
+            [windowSums == null ? Math.multiplyExact(fleet.regionIds().size(), periodSeconds) : 0];
     deliveredJoulesByLine = new long[attribution.getLineCount()];
     ineligibleJoulesByRegion = new long[fleet.regionIds().size()];
   }
@@ -63,8 +79,16 @@ public final class ReadingTotals {
    * Restores the totals of an earlier revision, whose fleet is a prefix of that of {@code inputs}.
    */
   public static ReadingTotals decode(byte[] bytes, PeriodInputs inputs) {
-    Snapshot snapshot = VersionedRecords.decodeRecord(Snapshot.class, bytes);
     var totals = new ReadingTotals(inputs);
+    Snapshot snapshot;
+    if (totals.windowSums == null) {
+      snapshot = VersionedRecords.decodeRecord(Snapshot.class, bytes);
+    } else {
+      var extended = VersionedRecords.decodeRecord(BaselineRuleSnapshot.class, bytes);
+      snapshot = extended.totals();
+      totals.windowSums.restoreSnapshot(extended.windowSums(), countBatteries(snapshot));
+      totals.earlyReadings.restoreSnapshot(extended.earlyBatches());
+    }
     totals.countedReadings.decodeBlocks(
         snapshot.countedReadings(), VersionedRecords.readVersion(bytes));
     totals.addSums(
@@ -78,28 +102,63 @@ public final class ReadingTotals {
 
   /** Returns the size of the fleet for which {@code bytes} were encoded. */
   public static int decodeBatteryCount(byte[] bytes) {
-    return Varints.decodeSignedValues(
-            VersionedRecords.decodeRecord(Snapshot.class, bytes).batterySums().getFirst())
-        .length;
+    return countBatteries(
+        VersionedRecords.readVersion(bytes) == VersionedRecords.BASELINE_RULE_VERSION
+            ? VersionedRecords.decodeRecord(BaselineRuleSnapshot.class, bytes).totals()
+            : VersionedRecords.decodeRecord(Snapshot.class, bytes));
+  }
+
+  private static int countBatteries(Snapshot snapshot) {
+    return Varints.decodeSignedValues(snapshot.batterySums().getFirst()).length;
   }
 
   public byte[] encode() {
-    List<long[]> sums = listSums();
+    if (windowSums == null) {
+      return VersionedRecords.encodeRecord(
+          Snapshot.class, captureSnapshot(joulesAndCountByBattery));
+    }
+    countEarlyReadings();
+    var changeableBatteries = new BitSet();
+    earlyReadings.visitReadings(
+        (battery, _, _, _, isCounted) -> {
+          changeableBatteries.set(battery);
+          return isCounted;
+        },
+        /* leavesCounted= */ true);
+    long[] words = joulesAndCountByBattery.clone();
+    WindowSums.Snapshot windows = windowSums.captureSnapshot(words, changeableBatteries);
     return VersionedRecords.encodeRecord(
-        Snapshot.class,
-        new Snapshot(
-            countedReadings.encodeBlocks(),
-            sums.subList(0, BATTERY_SUM_COUNT).stream().map(Varints::encodeSignedValues).toList(),
-            sums.subList(BATTERY_SUM_COUNT, sums.size()),
-            duplicateCount));
+        BaselineRuleSnapshot.class,
+        new BaselineRuleSnapshot(captureSnapshot(words), windows, earlyReadings.captureSnapshot()),
+        VersionedRecords.BASELINE_RULE_VERSION);
+  }
+
+  private Snapshot captureSnapshot(long[] words) {
+    List<long[]> sums = listSums();
+    return new Snapshot(
+        countedReadings.encodeBlocks(),
+        Stream.of(words, uninstructedJoulesByBattery, invalidJoulesByBattery)
+            .map(Varints::encodeSignedValues)
+            .toList(),
+        sums.subList(BATTERY_SUM_COUNT, sums.size()),
+        duplicateCount);
   }
 
   /**
    * Adds the readings of one entry of {@code shard}'s journal.
    *
+   * @param entryIndex orders early batches, and may be 0 for all that earlier revisions had
    * @throws FormatException if a battery is not enrolled in that shard
    */
-  public void addBatch(int shard, ReadingBatch batch) {
+  public void addBatch(int shard, long entryIndex, ReadingBatch batch) {
+    retractEarlyReadings();
+    if (windowSums != null && batch.isEarly()) {
+      for (int offset = 0; offset < batch.getReadingCount(); offset++) {
+        checkEnrolment(shard, batch.getBatteryIndexes()[offset], offset);
+      }
+      earlyReadings.addBatch(entryIndex, batch.getEarlyPayload());
+      return;
+    }
     for (int group = 0; group < batch.getGroupCount(); group++) {
       int end = batch.getGroupEnd(group);
       int offset = batch.getGroupStart(group);
@@ -116,10 +175,11 @@ public final class ReadingTotals {
    * @param later has the same inputs, and must not be used afterwards
    */
   public boolean merge(ReadingTotals later) {
+    retractEarlyReadings();
     if (countedReadings.intersects(later.countedReadings)) {
       return false;
     }
-    countedReadings.addAll(later.countedReadings);
+    adoptReadings(later);
     addSums(later.listSums(), later.duplicateCount);
     return true;
   }
@@ -130,7 +190,8 @@ public final class ReadingTotals {
    */
   public ReadingTotals transferTo(PeriodInputs laterInputs) {
     var totals = new ReadingTotals(laterInputs);
-    totals.countedReadings.addAll(countedReadings);
+    retractEarlyReadings();
+    totals.adoptReadings(this);
     // A span that is displaced before its start leaves the lines, so they are matched by index.
     totals.addSums(listSums(new long[0]), duplicateCount);
     for (int region = 0; region < attribution.getRegionCount(); region++) {
@@ -148,27 +209,25 @@ public final class ReadingTotals {
     return duplicateCount;
   }
 
-  /** Returns the reading counts of the first {@code batteryCount} batteries. */
-  public int[] copyReadingCounts(int batteryCount) {
-    int[] counts = new int[batteryCount];
-    Arrays.setAll(counts, this::getReadingCount);
-    return counts;
+  /**
+   * Counts the early readings that no other outranks, and returns the totals of the first {@code
+   * batteryCount} batteries. Readings may still be added afterwards, for a later revision.
+   */
+  public BatteryTotals finishRevision(int batteryCount) {
+    countEarlyReadings();
+    long[] words = joulesAndCountByBattery.clone();
+    if (windowSums != null) {
+      windowSums.addWordsTo(words);
+    }
+    return new BatteryTotals(
+        words.length == batteryCount ? words : Arrays.copyOf(words, batteryCount),
+        Arrays.copyOf(uninstructedJoulesByBattery, batteryCount),
+        Arrays.copyOf(invalidJoulesByBattery, batteryCount));
   }
 
-  int getReadingCount(int batteryIndex) {
-    return (int) (joulesAndCountByBattery[batteryIndex] & ((1 << COUNT_BITS) - 1));
-  }
-
-  long getMeteredJoules(int batteryIndex) {
-    return joulesAndCountByBattery[batteryIndex] >> COUNT_BITS;
-  }
-
-  long getUninstructedJoules(int batteryIndex) {
-    return uninstructedJoulesByBattery[batteryIndex];
-  }
-
-  long getInvalidJoules(int batteryIndex) {
-    return invalidJoulesByBattery[batteryIndex];
+  /** Returns the deliveries by region index, or nothing without the baseline rule. */
+  List<List<WindowDelivery>> computeDeliveries(ParallelMapper mapper) {
+    return windowSums == null ? List.of() : windowSums.computeDeliveries(mapper);
   }
 
   long getIneligibleJoules(int regionIndex) {
@@ -195,15 +254,10 @@ public final class ReadingTotals {
     int[] batteries = batch.getBatteryIndexes();
     int[] seconds = batch.getSecondOffsets();
     int[] energies = batch.getEnergyJoules();
-    if (batteries[start] >= fleet.getBatteryCount() || fleet.shards()[batteries[start]] != shard) {
-      throw createEnrolmentError(shard, batteries[start], start);
-    }
+    checkEnrolment(shard, batteries[start], start);
     int region = fleet.regionIndexes()[batteries[start]];
     int line = attribution.findLine(region, instructionIndex);
-    long[] unattributedJoules =
-        instructionIndex == ReadingBatch.NO_INSTRUCTION
-            ? uninstructedJoulesByBattery
-            : invalidJoulesByBattery;
+    long[] unattributedJoules = selectUnattributedJoules(instructionIndex);
     int runEnd = findRunEnd(batch, start, limit);
 
     int firstSecond = seconds[start];
@@ -217,7 +271,7 @@ public final class ReadingTotals {
     if (maxSecond - minSecond >= MAX_PASS_COUNT
         || !(isAttributed || isUnattributed)
         || !eligibility.areAlwaysEligible(batteries, energies, start, runEnd)) {
-      addEachReading(batch, start, runEnd, region, line, unattributedJoules);
+      addEachReading(batch, start, runEnd, line, unattributedJoules);
       return runEnd;
     }
 
@@ -225,17 +279,18 @@ public final class ReadingTotals {
     while (offset < runEnd) {
       int end =
           countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
-      long remainingJoules =
-          addEnergiesAndCounts(batteries, energies, offset, end, joulesAndCountByBattery);
-      if (isAttributed) {
-        for (int second = minSecond; second < maxSecond; second++) {
-          long joules = sumSecond(seconds, energies, offset, end, second);
-          addAttributed(region, line, second, joules);
-          remainingJoules -= joules;
-        }
-        addAttributed(region, line, maxSecond, remainingJoules);
-      } else {
+      long joules = addWords(batch, offset, end, region, minSecond, maxSecond);
+      if (!isAttributed) {
         addEnergies(batteries, energies, offset, end, unattributedJoules);
+      } else if (windowSums != null) {
+        addAttributed(region, line, maxSecond, joules);
+      } else {
+        for (int second = minSecond; second < maxSecond; second++) {
+          long secondJoules = sumSecond(seconds, energies, offset, end, second);
+          addAttributed(region, line, second, secondJoules);
+          joules -= secondJoules;
+        }
+        addAttributed(region, line, maxSecond, joules);
       }
       duplicateCount += end < runEnd ? 1 : 0;
       offset = end + 1;
@@ -243,31 +298,117 @@ public final class ReadingTotals {
     return runEnd;
   }
 
+  /** Adds eligible readings of one region to their words, and returns the sum of the energies. */
+  @SuppressWarnings("ReferenceEquality") // Two seconds share a target if it is the same array.
+  private long addWords(
+      ReadingBatch batch, int start, int end, int region, int minSecond, int maxSecond) {
+    int[] batteries = batch.getBatteryIndexes();
+    int[] seconds = batch.getSecondOffsets();
+    int[] energies = batch.getEnergyJoules();
+    boolean hasOneTarget = true;
+    for (int second = minSecond; second <= maxSecond; second++) {
+      wordsByRunSecond[second - minSecond] = selectWords(region, second);
+      hasOneTarget &= wordsByRunSecond[second - minSecond] == wordsByRunSecond[0];
+    }
+    return hasOneTarget
+        ? addToWords(batteries, energies, start, end, wordsByRunSecond[0])
+        : addToWordsBySecond(batteries, seconds, energies, start, end, minSecond, wordsByRunSecond);
+  }
+
+  private long[] selectWords(int region, int second) {
+    return windowSums == null
+        ? joulesAndCountByBattery
+        : windowSums.selectWords(region, second, joulesAndCountByBattery);
+  }
+
+  private long[] selectUnattributedJoules(long instructionIndex) {
+    return instructionIndex == ReadingBatch.NO_INSTRUCTION
+        ? uninstructedJoulesByBattery
+        : invalidJoulesByBattery;
+  }
+
   private void addEachReading(
-      ReadingBatch batch, int start, int end, int region, int line, long[] unattributedJoules) {
+      ReadingBatch batch, int start, int end, int line, long[] unattributedJoules) {
     for (int offset = start; offset < end; offset++) {
       int battery = batch.getBatteryIndexes()[offset];
       int second = batch.getSecondOffsets()[offset];
-      long joules = batch.getEnergyJoules()[offset];
-      if (!countedReadings.add(battery, second)) {
-        duplicateCount++;
-        continue;
-      }
-      joulesAndCountByBattery[battery] += (joules << COUNT_BITS) + 1;
-      if (!eligibility.isEligible(battery, second, joules)) {
-        ineligibleJoulesByRegion[region] = Math.addExact(ineligibleJoulesByRegion[region], joules);
-        unattributedJoules[battery] += joules;
-      } else if (second >= attribution.getStartSecond(line)
-          && second < attribution.getEndSecond(line)) {
-        addAttributed(region, line, second, joules);
+      if (countedReadings.add(battery, second)) {
+        addReading(battery, second, batch.getEnergyJoules()[offset], line, unattributedJoules, 1);
       } else {
-        unattributedJoules[battery] += joules;
+        duplicateCount++;
       }
     }
   }
 
+  /** Adds a counted reading to its sums, or subtracts it if {@code sign} is -1. */
+  private void addReading(
+      int battery, int second, long joules, int line, long[] unattributedJoules, int sign) {
+    int region = fleet.regionIndexes()[battery];
+    boolean isEligible = eligibility.isEligible(battery, second, joules);
+    long[] words = isEligible ? selectWords(region, second) : joulesAndCountByBattery;
+    words[battery] += sign * ReadingWord.encodeReading(joules);
+    if (!isEligible) {
+      ineligibleJoulesByRegion[region] =
+          Math.addExact(ineligibleJoulesByRegion[region], sign * joules);
+    }
+    if (isEligible
+        && second >= attribution.getStartSecond(line)
+        && second < attribution.getEndSecond(line)) {
+      addAttributed(region, line, second, sign * joules);
+    } else {
+      unattributedJoules[battery] += sign * joules;
+    }
+  }
+
+  private void countEarlyReadings() {
+    if (!earlyReadings.areCounted()) {
+      earlyReadings.visitReadings(
+          (battery, second, joules, instructionIndex, _) -> {
+            boolean isCounted = countedReadings.add(battery, second);
+            addEarlyReading(battery, second, joules, instructionIndex, isCounted, 1);
+            return isCounted;
+          },
+          /* leavesCounted= */ true);
+    }
+  }
+
+  private void retractEarlyReadings() {
+    if (earlyReadings.areCounted()) {
+      earlyReadings.visitReadings(
+          (battery, second, joules, instructionIndex, isCounted) -> {
+            if (isCounted) {
+              countedReadings.remove(battery, second);
+            }
+            addEarlyReading(battery, second, joules, instructionIndex, isCounted, -1);
+            return false;
+          },
+          /* leavesCounted= */ false);
+    }
+  }
+
+  private void addEarlyReading(
+      int battery, int second, int joules, long instructionIndex, boolean isCounted, int sign) {
+    if (isCounted) {
+      int line = attribution.findLine(fleet.regionIndexes()[battery], instructionIndex);
+      addReading(battery, second, joules, line, selectUnattributedJoules(instructionIndex), sign);
+    } else {
+      duplicateCount += sign;
+    }
+  }
+
+  /** Takes all of {@code other} but its {@link #listSums}. */
+  private void adoptReadings(ReadingTotals other) {
+    countedReadings.addAll(other.countedReadings);
+    earlyReadings.addAll(other.earlyReadings);
+    if (windowSums != null && other.windowSums != null) {
+      windowSums.addAll(other.windowSums);
+    }
+  }
+
   private void addAttributed(int region, int line, int second, long joules) {
-    attributedJoulesByRegionAndSecond[region * periodSeconds + second] += joules;
+    if (windowSums == null) {
+      attributedJoulesByRegionAndSecond[region * periodSeconds + second] += joules;
+    }
     deliveredJoulesByLine[line] = Math.addExact(deliveredJoulesByLine[line], joules);
   }
 
@@ -313,13 +454,30 @@ public final class ReadingTotals {
   }
 
   /** Returns the sum of the energies. */
-  private static long addEnergiesAndCounts(
-      int[] batteries, int[] energies, int start, int end, long[] totals) {
+  private static long addToWords(
+      int[] batteries, int[] energies, int start, int end, long[] words) {
     long sum = 0;
     for (int offset = start; offset < end; offset++) {
       long joules = energies[offset];
-      // With + instead of |, C2 reorders the terms and emits no addition to memory.
-      totals[batteries[offset]] += (joules << COUNT_BITS) | 1;
+      words[batteries[offset]] += ReadingWord.encodeReading(joules);
+      sum += joules;
+    }
+    return sum;
+  }
+
+  private static long addToWordsBySecond(
+      int[] batteries,
+      int[] seconds,
+      int[] energies,
+      int start,
+      int end,
+      int minSecond,
+      long[][] wordsBySecond) {
+    long sum = 0;
+    for (int offset = start; offset < end; offset++) {
+      long joules = energies[offset];
+      wordsBySecond[seconds[offset] - minSecond][batteries[offset]] +=
+          ReadingWord.encodeReading(joules);
       sum += joules;
     }
     return sum;
@@ -341,14 +499,16 @@ public final class ReadingTotals {
     }
   }
 
-  private static FormatException createEnrolmentError(int shard, int batteryIndex, int offset) {
-    return new FormatException(
-        "reading "
-            + offset
-            + " names battery index "
-            + batteryIndex
-            + ", which is not enrolled in shard "
-            + shard);
+  private void checkEnrolment(int shard, int batteryIndex, int offset) {
+    if (batteryIndex >= fleet.getBatteryCount() || fleet.shards()[batteryIndex] != shard) {
+      throw new FormatException(
+          "reading "
+              + offset
+              + " names battery index "
+              + batteryIndex
+              + ", which is not enrolled in shard "
+              + shard);
+    }
   }
 
   private List<long[]> listSums() {

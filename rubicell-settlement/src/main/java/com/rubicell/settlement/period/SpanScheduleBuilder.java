@@ -20,7 +20,7 @@ import java.util.List;
 /** Collects the spans of a closing state for a period under the span rule. */
 final class SpanScheduleBuilder {
   private final PeriodInterval interval;
-  private final boolean billsAcceptedSpans;
+  private final Ruleset ruleset;
   private final Region[] regions;
 
   private static final class Region {
@@ -31,7 +31,7 @@ final class SpanScheduleBuilder {
 
   private SpanScheduleBuilder(PeriodInterval interval, Ruleset ruleset, int regionCount) {
     this.interval = interval;
-    billsAcceptedSpans = ruleset instanceof Ruleset.GbBalancing;
+    this.ruleset = ruleset;
     regions = new Region[regionCount];
     Arrays.setAll(regions, _ -> new Region());
   }
@@ -89,7 +89,11 @@ final class SpanScheduleBuilder {
     if (displacingIndex == AcceptedSpan.NOT_DISPLACED) {
       region.instructions.add(instruction);
     }
-    if (billsAcceptedSpans
+    boolean isBilled =
+        ruleset instanceof Ruleset.GbBalancing
+            || (ruleset.hasBaselineRule() && displacingIndex == AcceptedSpan.NOT_DISPLACED);
+    if (isBilled
+        && (fixesInputs || !ruleset.hasBaselineRule())
         && !span.isCease()
         && instruction.isInForceDuring(
             interval.toMillis(0), interval.toMillis(interval.seconds()))) {

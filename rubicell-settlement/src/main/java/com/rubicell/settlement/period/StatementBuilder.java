@@ -1,13 +1,18 @@
 package com.rubicell.settlement.period;
 
-import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.algorithm.Deviations;
 import com.rubicell.settlement.algorithm.GbBalancingAlgorithm;
+import com.rubicell.settlement.algorithm.LadderBalancingAlgorithm;
 import com.rubicell.settlement.algorithm.PayAsInstructedAlgorithm;
 import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.algorithm.RegionBaseline;
+import com.rubicell.settlement.algorithm.WindowDelivery;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
@@ -18,6 +23,7 @@ import com.rubicell.settlement.statement.Statement.Energy;
 import com.rubicell.settlement.statement.Statement.Region;
 import com.rubicell.settlement.statement.Statement.RegionTotals;
 import com.rubicell.settlement.statement.StatementWriter;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,8 +42,8 @@ public final class StatementBuilder {
 
   private final PeriodInputs inputs;
   private final List<PayAsInstructedAlgorithm> payAsInstructedByRegion;
-  private final MarketInputs market;
   private final ReadingTotals totals;
+  private final List<List<WindowDelivery>> deliveriesByRegion;
   private final RegionSums[] sumsByRegion;
 
   private static final class RegionSums {
@@ -47,12 +53,12 @@ public final class StatementBuilder {
     private long uninstructedJoules;
     private long invalidJoules;
 
-    void addBattery(ReadingTotals totals, int battery, int expectedCount) {
+    void addBattery(BatteryTotals totals, int battery, int expectedCount) {
       readingsCounted += totals.getReadingCount(battery);
       readingsExpected += expectedCount;
       meteredJoules = Math.addExact(meteredJoules, totals.getMeteredJoules(battery));
-      uninstructedJoules = Math.addExact(uninstructedJoules, totals.getUninstructedJoules(battery));
-      invalidJoules = Math.addExact(invalidJoules, totals.getInvalidJoules(battery));
+      uninstructedJoules = Math.addExact(uninstructedJoules, totals.uninstructedJoules()[battery]);
+      invalidJoules = Math.addExact(invalidJoules, totals.invalidJoules()[battery]);
     }
 
     Energy computeEnergy(@Nullable Long ineligibleJoules) {
@@ -74,51 +80,59 @@ public final class StatementBuilder {
       return new Preparation(
           inputs,
           inputs.ruleset() instanceof Ruleset.PayAsInstructed ruleset
-              ? inputs.schedules().stream()
-                  .map(
-                      schedule ->
+              ? IntStream.range(0, inputs.schedules().size())
+                  .mapToObj(
+                      region ->
                           new PayAsInstructedAlgorithm(
-                              ruleset, inputs.interval(), schedule.instructions()))
+                              ruleset,
+                              inputs.interval(),
+                              inputs.schedules().get(region).instructions(),
+                              inputs.assessmentPlan().map(plan -> plan.getBaseline(region)),
+                              inputs.schedules().get(region).acceptedSpans()))
                   .toList()
               : List.of());
     }
   }
 
   private StatementBuilder(
-      Preparation preparation, List<Entry> marketEntries, ReadingTotals totals) {
+      Preparation preparation,
+      ReadingTotals totals,
+      BatteryTotals batteryTotals,
+      ParallelMapper mapper) {
     inputs = preparation.inputs();
     payAsInstructedByRegion = preparation.payAsInstructedByRegion();
     this.totals = totals;
-    market = new MarketInputs(inputs, marketEntries);
+    deliveriesByRegion = totals.computeDeliveries(mapper);
     PeriodFleet fleet = inputs.fleet();
     sumsByRegion = new RegionSums[fleet.regionIds().size()];
     Arrays.setAll(sumsByRegion, _ -> new RegionSums());
     int[] regionIndexes = fleet.regionIndexes();
     int[] expectedCounts = fleet.expectedReadingCounts();
     for (int battery = 0; battery < regionIndexes.length; battery++) {
-      sumsByRegion[regionIndexes[battery]].addBattery(totals, battery, expectedCounts[battery]);
+      sumsByRegion[regionIndexes[battery]].addBattery(
+          batteryTotals, battery, expectedCounts[battery]);
     }
   }
 
   /**
    * Builds the revision that follows {@code previous}.
    *
-   * @param marketEntries all of the period's market entries so far, in journal order
+   * @param batteryTotals the result of {@link ReadingTotals#finishRevision}
    * @param csvSupplier the {@link BatteryTotalsCsv} of {@code totals}, which another thread may
    *     encode meanwhile
    * @param newRanges the ranges that were replayed since the previous revision
    */
   public static Revision buildRevision(
       Preparation preparation,
-      List<Entry> marketEntries,
       ReadingTotals totals,
+      BatteryTotals batteryTotals,
       Supplier<BatteryTotalsCsv> csvSupplier,
       Statement.SealReference seal,
       List<JournalRange> newRanges,
       Optional<Revision.Summary> previous,
       ParallelMapper mapper) {
     PeriodInputs inputs = preparation.inputs();
-    var builder = new StatementBuilder(preparation, marketEntries, totals);
+    var builder = new StatementBuilder(preparation, totals, batteryTotals, mapper);
     List<String> regionIds = inputs.fleet().regionIds();
     List<EncodedRegion> encodedRegions =
         mapper.mapInParallel(
@@ -142,7 +156,7 @@ public final class StatementBuilder {
     Ruleset ruleset = inputs.ruleset();
     var statement =
         new Statement(
-            Statement.FORMATS.get(ruleset.hasSpanRule() ? 1 : 0),
+            Statement.FORMATS.get(ruleset.hasBaselineRule() ? 2 : ruleset.hasSpanRule() ? 1 : 0),
             inputs.clusterId(),
             interval.period(),
             Instant.ofEpochSecond(startSecond).toString(),
@@ -171,33 +185,23 @@ public final class StatementBuilder {
 
   private Region settleRegion(int region) {
     long ineligibleJoules = totals.getIneligibleJoules(region);
-    RegionSchedule schedule = inputs.schedules().get(region);
     PayAsInstructedResult payAsInstructed = null;
     GbBalancingResult gbBalancing = null;
     long netPence;
     switch (inputs.ruleset()) {
       case Ruleset.PayAsInstructed ruleset -> {
+        PayAsInstructedAlgorithm algorithm = payAsInstructedByRegion.get(region);
+        long[] deliveredJoules =
+            totals.getDeliveredJoules(region, inputs.schedules().get(region).instructions().size());
         payAsInstructed =
-            payAsInstructedByRegion
-                .get(region)
-                .settleRegion(
-                    totals.getDeliveredJoules(region, schedule.instructions().size()),
-                    totals.getAttributedJoulesBySecond(region));
+            ruleset.hasBaselineRule()
+                ? algorithm.settleRegion(deliveredJoules, deliveriesByRegion.get(region))
+                : algorithm.settleRegion(
+                    deliveredJoules, totals.getAttributedJoulesBySecond(region));
         netPence = payAsInstructed.computeNetPence();
       }
       case Ruleset.GbBalancing ruleset -> {
-        var algorithm =
-            new GbBalancingAlgorithm(inputs.interval(), market.getBaselineSegments(region));
-        if (ruleset.hasSpanRule()) {
-          algorithm.applySpans(schedule.acceptedSpans());
-        } else {
-          algorithm.applyInstructions(schedule.instructions());
-        }
-        gbBalancing =
-            algorithm.computeResult(
-                ruleset,
-                Math.subtractExact(sumsByRegion[region].meteredJoules, ineligibleJoules),
-                market.getPrices(region, selectSystemPrice(ruleset).price()));
+        gbBalancing = settleGbBalancing(ruleset, region);
         netPence = gbBalancing.computeNetPence();
       }
     }
@@ -209,11 +213,66 @@ public final class StatementBuilder {
             inputs.ruleset().hasSpanRule() ? ineligibleJoules : null),
         netPence,
         payAsInstructed,
-        gbBalancing);
+        gbBalancing,
+        inputs.assessmentPlan().map(plan -> summarizeAssessments(plan, region)).orElse(null));
+  }
+
+  private GbBalancingResult settleGbBalancing(Ruleset.GbBalancing ruleset, int region) {
+    RegionSchedule schedule = inputs.schedules().get(region);
+    RegionLadder ladder = inputs.market().getLadder(region);
+    long systemPrice = selectSystemPrice(ruleset).price();
+    if (inputs.assessmentPlan().isPresent()) {
+      AssessmentPlan.RegionPlan plan = inputs.assessmentPlan().get().getRegion(region);
+      return new LadderBalancingAlgorithm(ladder, plan.baseline(), systemPrice)
+          .settleRegion(
+              ruleset,
+              inputs.interval(),
+              schedule.acceptedSpans(),
+              plan.deviations(),
+              deliveriesByRegion.get(region));
+    }
+    var algorithm =
+        new GbBalancingAlgorithm(inputs.interval(), inputs.market().createBaseline(region));
+    if (ruleset.hasSpanRule()) {
+      algorithm.applySpans(schedule.acceptedSpans());
+    } else {
+      algorithm.applyInstructions(schedule.instructions());
+    }
+    RegionPrices prices = ladder.toPrices();
+    return algorithm.computeResult(
+        ruleset,
+        Math.subtractExact(sumsByRegion[region].meteredJoules, totals.getIneligibleJoules(region)),
+        new GbBalancingAlgorithm.Prices(prices.offerPrice(), prices.bidPrice(), systemPrice));
+  }
+
+  private Statement.Assessment summarizeAssessments(AssessmentPlan plan, int region) {
+    RegionBaseline baseline = plan.getBaseline(region);
+    Deviations deviations = plan.getRegion(region).deviations();
+    List<WindowDelivery> deliveries = deliveriesByRegion.get(region);
+    var instructedJoules = new ExactSum();
+    for (long joules : deviations.joulesBySecond()) {
+      instructedJoules.add(Math.absExact(joules));
+    }
+    return new Statement.Assessment(
+        baseline.sumJoules(),
+        baseline.countImportedSeconds(),
+        deviations.uncoveredSecondCount(),
+        baseline
+            .findMeasurement()
+            .map(
+                measured ->
+                    new Statement.BaselineMeasurement(
+                        measured.watts(), measured.startSecond(), measured.endSecond()))
+            .orElse(null),
+        instructedJoules.getValue(),
+        deliveries.stream().map(WindowDelivery::minJoules).reduce(BigInteger.ZERO, BigInteger::add),
+        sumValues(deliveries, WindowDelivery::cappedJoules),
+        sumValues(deliveries, WindowDelivery::missingReadingCount),
+        plan.getOfflineCount(region));
   }
 
   private AppliedSystemPrice selectSystemPrice(Ruleset.GbBalancing ruleset) {
-    Optional<Long> price = market.getSystemPrice();
+    Optional<Long> price = inputs.market().getSystemPrice();
     return new AppliedSystemPrice(price.orElse(ruleset.provisionalSystemPrice()), price.isEmpty());
   }
 

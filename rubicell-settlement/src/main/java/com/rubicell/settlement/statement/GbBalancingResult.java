@@ -2,6 +2,8 @@ package com.rubicell.settlement.statement;
 
 import com.rubicell.settlement.ExactSum;
 import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One region under {@code gb-balancing}. Bid volumes are negative or zero. Each displaced span adds
@@ -19,7 +21,20 @@ public record GbBalancingResult(
     BigInteger offerPence,
     BigInteger bidPence,
     long nonDeliveryPence,
-    long imbalancePence) {
+    long imbalancePence,
+    @Nullable List<PairResult> pairs) {
+
+  /** The part of one pair of the ladder, from version 3 on. */
+  public record PairResult(
+      int pairId,
+      long bandW,
+      long offerPrice,
+      long bidPrice,
+      BigInteger offerJ,
+      BigInteger bidJ,
+      long nonDeliveredJ,
+      BigInteger offerPence,
+      BigInteger bidPence) {}
 
   public long computeNetPence() {
     return ExactSum.saturateValue(

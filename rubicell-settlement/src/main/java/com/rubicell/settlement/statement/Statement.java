@@ -1,6 +1,7 @@
 package com.rubicell.settlement.statement;
 
 import com.rubicell.protocol.Digest;
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,9 @@ public record Statement(
     long netPence,
     @Nullable AppliedSystemPrice systemPrice,
     @Nullable Correction correction) {
-  /** The format of the periods under algorithm version 1, and that of all later versions. */
+  /** The formats under algorithm version 1, under the span rule, and under the baseline rule. */
   public static final List<String> FORMATS =
-      List.of("rubicell-statement/1", "rubicell-statement/2");
+      List.of("rubicell-statement/1", "rubicell-statement/2", "rubicell-statement/3");
 
   public static final String FILE_NAME = "statement.json";
 
@@ -75,7 +76,28 @@ public record Statement(
       Energy energy,
       long netPence,
       @Nullable PayAsInstructedResult payAsInstructed,
-      @Nullable GbBalancingResult gbBalancing) {}
+      @Nullable GbBalancingResult gbBalancing,
+      @Nullable Assessment assessment) {}
+
+  /**
+   * In the third format, how a region's output was measured against its baseline.
+   *
+   * @param instructedJ the magnitude of the instructed energy less the baseline
+   * @param deliveredJ the least energy in those directions that the readings allow
+   */
+  public record Assessment(
+      long baselineJ,
+      int secondsWithImportedBaseline,
+      int secondsWithoutBaseline,
+      @Nullable BaselineMeasurement measuredBaseline,
+      BigInteger instructedJ,
+      BigInteger deliveredJ,
+      long cappedJ,
+      long readingsMissing,
+      int offlineBatteries) {}
+
+  /** A measured baseline, and the Unix seconds in which it was measured. */
+  public record BaselineMeasurement(long powerW, long startS, long endS) {}
 
   /** The system price that {@code gb-balancing} used, and whether it came from the ruleset. */
   public record AppliedSystemPrice(long price, boolean provisional) {}

@@ -141,6 +141,9 @@ public final class StatementWriter {
 
   private void writeRegion(Region region) {
     beginElement();
+    if (region.assessment() != null) {
+      writeAssessment(region.assessment());
+    }
     writeEnergy(region.energy());
     if (region.gbBalancing() != null) {
       writeGbBalancing(region.gbBalancing());
@@ -152,6 +155,40 @@ public final class StatementWriter {
     writeLong("readings_counted", region.readingsCounted());
     writeLong("readings_expected", region.readingsExpected());
     writeString("region_id", region.regionId());
+    endContainer('}');
+  }
+
+  private void writeAssessment(Statement.Assessment assessment) {
+    beginObject("assessment");
+    writeLong("baseline_j", assessment.baselineJ());
+    writeLong("capped_j", assessment.cappedJ());
+    writeString("delivered_j", assessment.deliveredJ().toString());
+    writeString("instructed_j", assessment.instructedJ().toString());
+    if (assessment.measuredBaseline() != null) {
+      beginObject("measured_baseline");
+      writeLong("end_s", assessment.measuredBaseline().endS());
+      writeLong("power_w", assessment.measuredBaseline().powerW());
+      writeLong("start_s", assessment.measuredBaseline().startS());
+      endContainer('}');
+    }
+    writeInt("offline_batteries", assessment.offlineBatteries());
+    writeLong("readings_missing", assessment.readingsMissing());
+    writeInt("seconds_with_imported_baseline", assessment.secondsWithImportedBaseline());
+    writeInt("seconds_without_baseline", assessment.secondsWithoutBaseline());
+    endContainer('}');
+  }
+
+  private void writePair(GbBalancingResult.PairResult pair) {
+    beginElement();
+    writeLong("band_w", pair.bandW());
+    writeString("bid_j", pair.bidJ().toString());
+    writeString("bid_pence", pair.bidPence().toString());
+    writeLong("bid_price", pair.bidPrice());
+    writeLong("non_delivered_j", pair.nonDeliveredJ());
+    writeString("offer_j", pair.offerJ().toString());
+    writeString("offer_pence", pair.offerPence().toString());
+    writeLong("offer_price", pair.offerPrice());
+    writeInt("pair_id", pair.pairId());
     endContainer('}');
   }
 
@@ -169,6 +206,11 @@ public final class StatementWriter {
     writeString("offer_j", result.offerJ().toString());
     writeString("offer_pence", result.offerPence().toString());
     writeLong("offer_price", result.offerPrice());
+    if (result.pairs() != null) {
+      beginArray("pairs");
+      result.pairs().forEach(this::writePair);
+      endContainer(']');
+    }
     endContainer('}');
   }
 

@@ -12,7 +12,6 @@ import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The sealed journals as one replay reads them. It keeps the headers of one seal. Not thread-safe.
@@ -68,14 +67,11 @@ final class JournalSource {
         afterIndex);
   }
 
-  /** Divides the readings above each journal's index into small chunks. */
-  List<PayloadChunk> splitReadingPayloads(
-      SealedRanges sealedRanges, long period, Map<Integer, Long> afterIndexByJournal) {
+  /** Divides the period's readings into small chunks. */
+  List<PayloadChunk> splitReadingPayloads(SealedRanges sealedRanges, long period) {
     var chunks = new ArrayList<PayloadChunk>();
     for (int journal = JournalIds.forShard(0); journal < sealedRanges.ranges().size(); journal++) {
-      chunks.addAll(
-          splitPayloads(
-              sealedRanges, journal, period, afterIndexByJournal.getOrDefault(journal, 0L)));
+      chunks.addAll(splitPayloads(sealedRanges, journal, period, 0));
     }
     return chunks;
   }

@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
+import com.rubicell.settlement.period.BatteryTotals;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
@@ -16,6 +17,7 @@ import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -41,8 +43,18 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
   /** All that the next revision needs from the earlier ranges. */
   record SavedState(Revision.Summary summary, List<Entry> marketEntries, byte[] readingTotals) {}
 
+  /**
+   * The totals of a period's readings of the seconds before {@code endSecond}, under {@code
+   * inputs}.
+   */
+  record SummedSeconds(PeriodInputs inputs, ReadingTotals totals, int endSecond) {
+    boolean holdsUnder(PeriodInputs laterInputs) {
+      return inputs.agreesWith(laterInputs, endSecond);
+    }
+  }
+
   /** The totals of a period's readings up to an index in each metering journal. */
-  record PartialTotals(ReadingTotals totals, Map<Integer, Long> lastIndexByJournal) {}
+  record PartialTotals(SummedSeconds summed, Map<Integer, Long> lastIndexByJournal) {}
 
   /**
    * The revision that a correction follows.
@@ -59,20 +71,21 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
    * What a revision adds to the previous one.
    *
    * @param inputPaths the header and payload files
-   * @param previousReadingCounts by battery, in the previous revision
+   * @param previousTotals those of the previous revision
    */
   record Additions(
       List<JournalRange> ranges,
       List<String> inputPaths,
       List<Entry> marketEntries,
       List<PayloadChunk> readings,
-      int[] previousReadingCounts) {}
+      BatteryTotals previousTotals) {}
 
   record Result(
       Revision revision,
       PeriodInputs inputs,
       List<Entry> marketEntries,
       ReadingTotals totals,
+      BatteryTotals batteryTotals,
       Additions additions) {
     SavedState saveState() {
       return new SavedState(revision.createSummary(), marketEntries, totals.encode());
@@ -110,82 +123,107 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       Optional<Previous> previous,
       Optional<PartialTotals> partial) {
     try {
+      var ranges = new ArrayList<JournalRange>();
+      var inputPaths = new LinkedHashSet<String>();
+      var newMarketEntries = new ArrayList<Entry>();
+      var readingsBySeal = new ArrayList<List<PayloadChunk>>();
+      for (SealedRanges sealedRanges : inputSeals) {
+        List<PayloadChunk> marketChunks =
+            source.splitPayloads(sealedRanges, JournalIds.DISPATCH, period, 0);
+        marketChunks.forEach(
+            chunk -> addMarketEntries(source.getReader(), chunk, newMarketEntries));
+        readingsBySeal.add(source.splitReadingPayloads(sealedRanges, period));
+        ranges.addAll(sealedRanges.ranges());
+        inputPaths.addAll(sealedRanges.listHeaderPaths());
+        marketChunks.forEach(chunk -> inputPaths.add(chunk.path()));
+        readingsBySeal.getLast().forEach(chunk -> inputPaths.add(chunk.path()));
+      }
       var marketEntries = new ArrayList<>(previous.map(Previous::marketEntries).orElse(List.of()));
+      marketEntries.addAll(newMarketEntries);
       PeriodInputs inputs =
           PeriodInputs.create(
               period,
               registry,
               closingInputs,
+              marketEntries,
               source.getWorkers().selectPool(closingInputs.inputs().size()));
+      Optional<PartialTotals> validPartial =
+          partial.filter(totals -> totals.summed().holdsUnder(inputs));
       ReadingTotals totals =
           previous
               .map(state -> state.totalsFactory().apply(inputs))
-              .or(() -> partial.map(summed -> summed.totals().transferTo(inputs)))
+              .or(() -> validPartial.map(valid -> valid.summed().totals().transferTo(inputs)))
               .orElseGet(() -> new ReadingTotals(inputs));
-      WorkerPool lineWorkers = source.getWorkers().selectPool(inputs.countLines());
       Supplier<StatementBuilder.Preparation> preparation =
-          lineWorkers.startTask(() -> StatementBuilder.Preparation.create(inputs));
+          source
+              .getWorkers()
+              .selectPool(inputs.countLines())
+              .startTask(() -> StatementBuilder.Preparation.create(inputs));
       var additions =
           new Additions(
-              new ArrayList<>(),
-              new ArrayList<>(),
-              new ArrayList<>(),
-              new ArrayList<>(),
-              totals.copyReadingCounts(previous.isPresent() ? previous.get().batteryCount() : 0));
-      var inputPaths = new LinkedHashSet<String>();
-      for (SealedRanges sealedRanges : inputSeals) {
-        List<PayloadChunk> marketChunks =
-            source.splitPayloads(sealedRanges, JournalIds.DISPATCH, period, 0);
-        addMarketEntries(marketChunks, additions.marketEntries());
-        addReadings(
-            source.splitReadingPayloads(
-                sealedRanges,
-                period,
-                partial.map(PartialTotals::lastIndexByJournal).orElse(Map.of())),
-            inputs,
-            totals);
-        additions.ranges().addAll(sealedRanges.ranges());
-        inputPaths.addAll(sealedRanges.listHeaderPaths());
-        for (PayloadChunk chunk : marketChunks) {
-          inputPaths.add(chunk.path());
-        }
-        for (PayloadChunk chunk : source.splitReadingPayloads(sealedRanges, period, Map.of())) {
-          inputPaths.add(chunk.path());
-          additions.readings().add(chunk);
-        }
+              ranges,
+              List.copyOf(inputPaths),
+              newMarketEntries,
+              readingsBySeal.stream().flatMap(List::stream).toList(),
+              previous
+                  .map(state -> totals.finishRevision(state.batteryCount()))
+                  .orElse(BatteryTotals.EMPTY));
+      Map<Integer, Long> summedIndexByJournal =
+          validPartial.map(PartialTotals::lastIndexByJournal).orElse(Map.of());
+      for (List<PayloadChunk> chunks : readingsBySeal) {
+        addReadings(skipEntries(chunks, summedIndexByJournal), inputs, totals);
       }
-      additions.inputPaths().addAll(inputPaths);
-      marketEntries.addAll(additions.marketEntries());
+      int batteryCount = inputs.fleet().getBatteryCount();
+      BatteryTotals batteryTotals = totals.finishRevision(batteryCount);
+      Supplier<BatteryTotalsCsv> csv =
+          source
+              .getWorkers()
+              .selectPool(batteryCount)
+              .startTask(() -> BatteryTotalsCsv.encodeTotals(inputs.fleet(), batteryTotals));
       Revision revision =
           StatementBuilder.buildRevision(
               preparation.get(),
-              marketEntries,
               totals,
-              source
-                  .getWorkers()
-                  .selectPool(inputs.fleet().getBatteryCount())
-                  .startTask(() -> BatteryTotalsCsv.encodeTotals(inputs.fleet(), totals)),
+              batteryTotals,
+              csv,
               new SealReference(yieldingSeal.seal().number(), yieldingSeal.header().computeHash()),
-              additions.ranges(),
+              ranges,
               previous.map(Previous::summary),
-              lineWorkers);
-      return new Result(revision, inputs, marketEntries, totals, additions);
+              source.getWorkers().selectPool(Math.max(inputs.countLines(), batteryCount)));
+      return new Result(revision, inputs, marketEntries, totals, batteryTotals, additions);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw yieldingSeal.createError("period " + period + " cannot be settled: " + e.getMessage());
     }
   }
 
-  private void addMarketEntries(List<PayloadChunk> chunks, List<Entry> marketEntries) {
+  static void addMarketEntries(
+      SealedFileReader reader, PayloadChunk chunk, List<Entry> marketEntries) {
+    reader.readPayloads(
+        chunk,
+        (header, buffer) -> {
+          var entry = new Entry(header, Arrays.copyOf(buffer, header.payloadLength()));
+          DispatchEntry.decode(entry).ifPresent(_ -> marketEntries.add(entry));
+        });
+  }
+
+  /** Removes the entries up to each journal's index. */
+  private static List<PayloadChunk> skipEntries(
+      List<PayloadChunk> chunks, Map<Integer, Long> lastIndexByJournal) {
+    var remaining = new ArrayList<PayloadChunk>();
     for (PayloadChunk chunk : chunks) {
-      source
-          .getReader()
-          .readPayloads(
-              chunk,
-              (header, buffer) -> {
-                var entry = new Entry(header, Arrays.copyOf(buffer, header.payloadLength()));
-                DispatchEntry.decode(entry).ifPresent(_ -> marketEntries.add(entry));
-              });
+      List<EntryHeader> headers = chunk.headers();
+      long lastIndex = lastIndexByJournal.getOrDefault(headers.getFirst().journalId(), 0L);
+      long fileOffset = chunk.fileOffset();
+      int start = 0;
+      for (; start < headers.size() && headers.get(start).index() <= lastIndex; start++) {
+        fileOffset += headers.get(start).payloadLength();
+      }
+      if (start < headers.size()) {
+        remaining.add(
+            new PayloadChunk(chunk.path(), fileOffset, headers.subList(start, headers.size())));
+      }
     }
+    return remaining;
   }
 
   private void addReadings(List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals) {
@@ -258,7 +296,7 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
             chunk,
             (header, buffer) -> {
               batch.decode(buffer, 0, header.payloadLength(), closingInputs.periodSeconds());
-              totals.addBatch(header.journalId() - JournalIds.forShard(0), batch);
+              totals.addBatch(header.journalId() - JournalIds.forShard(0), header.index(), batch);
             });
   }
 }

@@ -57,9 +57,7 @@ public record RulesetChange(
     return !acceptedRuleset.keepsAlgorithm(settledRuleset);
   }
 
-  /**
-   * The frozen versions 1 and 2 allow a journal to change the algorithm, and version 3 does not.
-   */
+  /** The frozen versions 1 and 2 allow a journal to change the algorithm, and later ones do not. */
   public boolean isForbidden() {
     return changesAlgorithm()
         && Math.max(acceptedRuleset.algorithmVersion(), settledRuleset.algorithmVersion()) >= 3;

@@ -198,8 +198,8 @@ public final class StoreSettlement {
               directory + CHANGED_ROWS_FILE,
               BatteryTotalsCsv.encodeChangedRows(
                   result.inputs().fleet(),
-                  result.totals(),
-                  result.additions().previousReadingCounts())));
+                  result.batteryTotals(),
+                  result.additions().previousTotals())));
     }
     files.add(
         writer.writeFile(

@@ -90,7 +90,7 @@ sealed interface StoredRevision permits StoredRevision.Whole, StoredRevision.Inc
       int offset = 0;
       for (int length : IntColumn.decode(lengthColumn)) {
         batch.decode(bytes, offset, length, periodSeconds);
-        totals.addBatch(shard, batch);
+        totals.addBatch(shard, 0, batch);
         offset += length;
       }
       return totals;

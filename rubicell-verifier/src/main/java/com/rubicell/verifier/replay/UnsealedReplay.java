@@ -18,8 +18,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the next seal's entries as they arrive, so that the seal leaves only the last minute.
@@ -46,7 +46,9 @@ final class UnsealedReplay {
   /** By journal id. */
   private final List<SpoolCursor> cursors = new ArrayList<>();
 
-  private Optional<ReadingTotals> totals = Optional.empty();
+  private final List<Entry> marketEntries = new ArrayList<>();
+  private @Nullable SpoolCursor marketCursor;
+  private Optional<PeriodReplay.SummedSeconds> summed = Optional.empty();
   private int appliedRegistryEntryCount;
   private long lastStepMillis;
 
@@ -132,7 +134,7 @@ final class UnsealedReplay {
     for (int journal = JournalIds.forShard(0); journal < cursors.size(); journal++) {
       lastIndexByJournal.put(journal, cursors.get(journal).getLastIndex());
     }
-    return totals.map(summed -> new PeriodReplay.PartialTotals(summed, lastIndexByJournal));
+    return summed.map(seconds -> new PeriodReplay.PartialTotals(seconds, lastIndexByJournal));
   }
 
   private void updateRegistry() {
@@ -145,22 +147,40 @@ final class UnsealedReplay {
 
   private void sumReadings(long period, long finalUntilMillis) throws IOException {
     var carried = dispatch.getResult().closingInputs();
-    PeriodInputs inputs = PeriodInputs.create(period, registry, carried, new WorkerPool(1));
-    int endSecond = inputs.interval().floorToOffset(finalUntilMillis);
-    boolean isFirstStep = totals.isEmpty();
-    totals =
-        Optional.of(
-            totals
-                .map(summed -> summed.transferTo(inputs))
-                .orElseGet(() -> new ReadingTotals(inputs)));
-    if (isFirstStep) {
+    var earlierReadings = new ArrayList<PayloadChunk>();
+    if (marketCursor == null) {
+      marketCursor = spool.openCursor(JournalIds.DISPATCH, period);
       for (long earlySeal : carried.listEarlySeals(period)) {
-        for (PayloadChunk chunk :
-            source.splitReadingPayloads(source.readSeal(earlySeal), period, Map.of())) {
-          addChunk(source.getReader(), chunk, endSecond);
+        SealedRanges ranges = source.readSeal(earlySeal);
+        for (PayloadChunk chunk : source.splitPayloads(ranges, JournalIds.DISPATCH, period, 0)) {
+          PeriodReplay.addMarketEntries(source.getReader(), chunk, marketEntries);
         }
+        earlierReadings.addAll(source.splitReadingPayloads(ranges, period));
       }
     }
+    marketCursor
+        .advanceWhile(header -> header.index() <= cursors.getFirst().getLastIndex())
+        .ifPresent(
+            chunk -> PeriodReplay.addMarketEntries(SpoolCursor.CHUNK_READER, chunk, marketEntries));
+    PeriodInputs inputs =
+        PeriodInputs.create(period, registry, carried, marketEntries, new WorkerPool(1));
+    if (summed.isPresent() && !summed.get().holdsUnder(inputs)) {
+      summed = Optional.empty();
+      marketCursor = null;
+      marketEntries.clear();
+      cursors.subList(JournalIds.forShard(0), cursors.size()).clear();
+      return;
+    }
+    int endSecond = inputs.interval().floorToOffset(finalUntilMillis);
+    summed =
+        Optional.of(
+            new PeriodReplay.SummedSeconds(
+                inputs,
+                summed
+                    .map(seconds -> seconds.totals().transferTo(inputs))
+                    .orElseGet(() -> new ReadingTotals(inputs)),
+                endSecond));
+    earlierReadings.forEach(chunk -> addChunk(source.getReader(), chunk, endSecond));
     while (cursors.size() < spool.getJournalCount()) {
       cursors.add(spool.openCursor(cursors.size(), period));
     }
@@ -177,7 +197,10 @@ final class UnsealedReplay {
         chunk,
         (header, buffer) -> {
           batch.decode(buffer, 0, header.payloadLength(), endSecond);
-          totals.orElseThrow().addBatch(header.journalId() - JournalIds.forShard(0), batch);
+          summed
+              .orElseThrow()
+              .totals()
+              .addBatch(header.journalId() - JournalIds.forShard(0), header.index(), batch);
         });
   }
 }

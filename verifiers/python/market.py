@@ -1,0 +1,122 @@
+"""Applies the market entries of one period: docs/spec/algorithms.md."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import NamedTuple
+
+from encoding import RecordReader, check_range
+from entries import MAX_S, Entry, EntryType
+from errors import require, require_equal
+from schedules import NOT_FIXED, RegionSchedule
+
+MAX_W = 10**12
+
+
+class BaselineSegment(NamedTuple):
+    start_offset_s: int
+    end_offset_s: int
+    start_w: int
+    end_w: int
+
+
+class Measurement(NamedTuple):
+    power_w: int
+    start_s: int
+    end_s: int
+
+
+class Pair(NamedTuple):
+    pair_id: int
+    band_w: int
+    offer_price: int
+    bid_price: int
+
+
+def create_ladder(offer_price: int, bid_price: int) -> list[Pair]:
+    """Return the ladder of prices that have no undo prices."""
+    return [Pair(-1, 0, bid_price, bid_price), Pair(1, 0, offer_price, offer_price)]
+
+
+@dataclass
+class RegionMarket:
+    segments: list[BaselineSegment] = field(default_factory=list)
+    measurement: Measurement | None = None
+    ladder: list[Pair] | None = None
+
+
+def _read_segment(reader: RecordReader) -> tuple[int, BaselineSegment]:
+    region = reader.read_i32()
+    return region, BaselineSegment(reader.read_i32(), reader.read_i32(), reader.read_i64(), reader.read_i64())
+
+
+def _read_measurement(reader: RecordReader) -> tuple[int, Measurement]:
+    region, power_w = reader.read_i32(), check_range("power_w", reader.read_i64(), -MAX_W, MAX_W)
+    start_s = check_range("start_s", reader.read_i64(), 0, MAX_S)
+    return region, Measurement(power_w, start_s, check_range("end_s", reader.read_i64(), start_s + 1, start_s + 1800))
+
+
+def _read_prices(reader: RecordReader) -> tuple[int, list[Pair]]:
+    return reader.read_i32(), create_ladder(reader.read_i64(), reader.read_i64())
+
+
+def _read_ladder(reader: RecordReader) -> tuple[int, list[Pair]]:
+    region = reader.read_i32()
+    pairs = reader.read_list(lambda: Pair(reader.read_i32(), reader.read_i64(), reader.read_i64(), reader.read_i64()))
+    for pair in pairs:
+        check_range("magnitude of pair_id", abs(pair.pair_id), 1, 16)
+        check_range("band_w", pair.band_w, 0, MAX_W)
+    pair_ids = [pair.pair_id for pair in pairs]
+    require(
+        pair_ids and pair_ids[0] < 0 < pair_ids[-1] and all(lower < upper for lower, upper in pairwise(pair_ids)),
+        f"pair ids must strictly ascend from a negative to a positive one, but were {pair_ids}",
+    )
+    return region, pairs
+
+
+class Market:
+    """The baselines, prices and offline batteries of the period that starts at `start_s`."""
+
+    def __init__(self, start_s: int, has_baseline_rule: bool, schedules: defaultdict[int, RegionSchedule]) -> None:
+        self._start_s, self._has_baseline_rule, self._schedules = start_s, has_baseline_rule, schedules
+        self.regions: defaultdict[int, RegionMarket] = defaultdict(RegionMarket)
+        self.system_price: int | None = None
+        self.offline_lists: list[tuple[int, list[int]]] = []
+        """The time_ms and the battery indexes of each entry."""
+
+    def apply_entry(self, entry: Entry) -> None:
+        reader, header = RecordReader(entry.payload), entry.header
+        _caller = reader.read_text()
+        require_equal("period", reader.read_i64(), header.period)
+        precedes_period = header.time_ms < 1000 * self._start_s
+        if header.entry_type == EntryType.BASELINE:
+            segments = reader.read_list(lambda: _read_segment(reader))
+            if precedes_period:
+                self._replace_segments([item for item in segments if header.index < self._get_fixing_index(item[0])])
+        elif header.entry_type == EntryType.MEASURED_BASELINE:
+            for region, measurement in reader.read_list(lambda: _read_measurement(reader)):
+                if self._has_baseline_rule and header.index < self._get_fixing_index(region) < NOT_FIXED:
+                    self.regions[region].measurement = measurement
+        elif header.entry_type == EntryType.OFFLINE_BATTERIES:
+            self.offline_lists.append((header.time_ms, reader.read_list(reader.read_i32)))
+        elif header.entry_type == EntryType.SYSTEM_PRICE:
+            self.system_price = reader.read_i64()
+        else:
+            read_region = _read_ladder if header.entry_type == EntryType.BID_OFFER_LADDERS else _read_prices
+            for region, ladder in reader.read_list(lambda: read_region(reader)):
+                fixing_index = self._get_fixing_index(region)
+                is_missing = self.regions[region].ladder is None and fixing_index != NOT_FIXED
+                if header.index < fixing_index and (precedes_period or is_missing):
+                    self.regions[region].ladder = ladder
+        reader.require_end()
+
+    def _get_fixing_index(self, region: int) -> int:
+        return self._schedules[region].fixing_index
+
+    def _replace_segments(self, segments: list[tuple[int, BaselineSegment]]) -> None:
+        for region, _ in segments:
+            self.regions[region].segments.clear()
+        for region, segment in segments:
+            if self._has_baseline_rule:
+                check_range("a baseline's watts", max(segment.start_w, segment.end_w, key=abs), -MAX_W, MAX_W)
+            self.regions[region].segments.append(segment)

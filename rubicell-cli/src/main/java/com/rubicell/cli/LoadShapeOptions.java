@@ -72,6 +72,7 @@ final class LoadShapeOptions {
   GeneratorOptions overrideDefaults(GeneratorOptions defaults) {
     return new GeneratorOptions(
         defaults.batteryCount(),
+        defaults.regionCount(),
         defaults.instructionsPerMinute(),
         defaults.durationSeconds(),
         defaults.seed(),

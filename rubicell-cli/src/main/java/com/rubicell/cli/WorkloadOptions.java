@@ -34,6 +34,12 @@ final class WorkloadOptions {
   private double scale = 1;
 
   @Option(
+      names = "--regions",
+      paramLabel = "N",
+      description = "The regions of a named workload, at most one for 50 batteries (default: 40).")
+  private int regionCount = GeneratorOptions.DEFAULT_REGION_COUNT;
+
+  @Option(
       names = "--instructions-per-minute",
       paramLabel = "N",
       description = "The instruction rate of a named workload (default: 2000).")
@@ -104,7 +110,8 @@ final class WorkloadOptions {
                           batteryCount,
                           instructionsPerMinute,
                           durationSeconds.orElse(named.get().getDefaultDurationSeconds()),
-                          seed)));
+                          seed)
+                      .withRegionCount(regionCount)));
     }
     if (!Files.isDirectory(Path.of(name))) {
       throw new IllegalArgumentException(

@@ -305,6 +305,7 @@ public final class NodeContext implements AutoCloseable {
   public NodeStatus getStatus() {
     NodeStatus status = statusSource.get();
     Map<String, Object> details = new TreeMap<>(status.details());
+    details.put("node_thread", environment.getTaskMonitor().describeLoad());
     details.putAll(linkDetailsSource.get());
     return new NodeStatus(status.ready(), details);
   }

@@ -135,8 +135,10 @@ public final class Benchmark implements AutoCloseable {
         HistoryClock.getEpochNanos()
             + SECONDS.toNanos(PREPARATION_SECONDS + options.warmUpSeconds());
     fleet.sendStartTime(startNanos);
+    long endNanos = startNanos + MILLISECONDS.toNanos(workload.computeEndMillis());
     try (TaskGroup<OperatorHistory> operator = new TaskGroup<>();
-        TaskGroup<InjectedFault> faults = new TaskGroup<>()) {
+        TaskGroup<InjectedFault> faults = new TaskGroup<>();
+        var leaderThread = new LeaderThreadMonitor(cluster, startNanos, endNanos)) {
       operator.startTask(
           () ->
               new OperatorRun(cluster.getDirectory(), workload, progress)
@@ -146,17 +148,27 @@ public final class Benchmark implements AutoCloseable {
           .forEach(fault -> faults.startTask(() -> injector.injectFault(fault, startNanos)));
       HistoryClock.sleepUntil(startNanos - SECONDS.toNanos(1));
       long initialTerms = sumTerms();
-      long endNanos = startNanos + MILLISECONDS.toNanos(workload.computeEndMillis());
       ObjectNode figures = measureUsage(startNanos, endNanos);
       OperatorHistory history = operator.waitForResults().getFirst();
 
       List<InjectedFault> injectedFaults = faults.waitForResults();
       figures.put("election_count", sumTerms() - initialTerms);
+      figures.set(
+          "leader_thread",
+          leaderThread.summarizeSamples(
+              sample -> injectedFaults.stream().noneMatch(fault -> affectsSample(fault, sample))));
       progress.accept("Draining readings");
       fleet.waitForExit();
       addFaultFigures(injectedFaults, history.instructions(), endNanos, figures.putArray("faults"));
       return figures;
     }
+  }
+
+  /** A pause of the process would count as a long task, and as idle time. */
+  private static boolean affectsSample(InjectedFault fault, LeaderThreadMonitor.Sample sample) {
+    return fault.nodes().contains(sample.node())
+        && sample.endNanos() >= fault.startNanos()
+        && sample.startNanos() <= fault.endNanos() + LeaderThreadMonitor.TASK_RETENTION_NANOS;
   }
 
   private ObjectNode measureUsage(long startNanos, long endNanos) throws InterruptedException {

@@ -11,12 +11,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The fleet of a named workload: five products in up to 40 regions of skewed size. */
+/** The fleet of a named workload: five products in regions of skewed size. */
 record GeneratedFleet(List<FleetRow> rows, List<String> regionIds) {
   /** A workload that asks for most of a region's power counts only links up to this round trip. */
   static final int MAX_SHORT_ROUND_TRIP_MILLIS = 150;
 
-  private static final int MAX_REGION_COUNT = 40;
   private static final int MIN_MEAN_REGION_SIZE = 50;
   private static final double REGION_SIZE_EXPONENT = 0.7;
   private static final double SLOW_LINK_PROBABILITY = 0.015;
@@ -33,9 +32,10 @@ record GeneratedFleet(List<FleetRow> rows, List<String> regionIds) {
 
   static GeneratedFleet generateFleet(
       int batteryCount,
+      int maxRegionCount,
       ToIntFunction<RandomGenerator> roundTripDistribution,
       RandomGenerator random) {
-    int regionCount = Math.clamp(batteryCount / MIN_MEAN_REGION_SIZE, 1, MAX_REGION_COUNT);
+    int regionCount = Math.clamp(batteryCount / MIN_MEAN_REGION_SIZE, 1, maxRegionCount);
     var regionDistribution = new ZipfDistribution(regionCount, REGION_SIZE_EXPONENT);
     List<String> regionIds =
         IntStream.range(0, regionCount).mapToObj(region -> "region-" + region).toList();

@@ -70,6 +70,7 @@ public enum NamedWorkload {
         };
     return new GeneratorOptions(
         batteryCount,
+        GeneratorOptions.DEFAULT_REGION_COUNT,
         instructionsPerMinute,
         durationSeconds,
         seed,
@@ -87,6 +88,7 @@ public enum NamedWorkload {
     GeneratedFleet fleet =
         GeneratedFleet.generateFleet(
             options.batteryCount(),
+            options.regionCount(),
             this == EMERGENCY
                 ? GeneratedFleet::drawLogNormalRoundTripMillis
                 : GeneratedFleet::drawClampedRoundTripMillis,

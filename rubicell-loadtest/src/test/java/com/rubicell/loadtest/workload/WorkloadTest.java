@@ -116,11 +116,21 @@ final class WorkloadTest {
   }
 
   @Test
+  void generatesTheRequestedRegions() {
+    GeneratorOptions options = NamedWorkload.STRESS.createOptions(20_000, 2_000, 5, 1);
+
+    assertEquals(
+        330,
+        NamedWorkload.STRESS.generateWorkload(options.withRegionCount(330)).listRegionIds().size());
+    assertThrows(IllegalArgumentException.class, () -> options.withRegionCount(0));
+  }
+
+  @Test
   void keepsTheRateWithPoissonArrivalsToAFewRegions() {
     List<ScheduledInstruction> rows =
         NamedWorkload.STRESS
             .generateWorkload(
-                new GeneratorOptions(2_000, 2_000, 600, 1, 0.8, BurstPattern.POISSON, 2, 0, 0))
+                new GeneratorOptions(2_000, 40, 2_000, 600, 1, 0.8, BurstPattern.POISSON, 2, 0, 0))
             .instructions();
     double rowCount = rows.size();
     long longGapCount =

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class DeliveryCollectorTest {
   @Test
-  void spreadsTheBacklogOfAStalledGatewayOverBoundedEntries() {
+  void returnsTheWholeBacklogOfASilentGatewayAtOnceInBoundedEntries() {
     TestReplica host = new DeliveryCluster(1, 1, 1).awaitLeader();
     var ledger = new DeliveryLedger(host);
     int deliveryCount = 400;
@@ -34,15 +34,13 @@ class DeliveryCollectorTest {
             new GatewayKey(0, 1), feedState, host, host.environment, DeliveryCluster.SETTINGS);
 
     Set<Long> journaledIndexes = new HashSet<>();
-    do {
-      collector.abandonGateway(feed);
-      SparseDeliveryEntry entry = collector.createEntry(List.of(), -1).orElseThrow();
+    for (SparseDeliveryEntry entry : collector.abandonGateways(List.of(feed))) {
       assertTrue(entry.encode().length < DeliveryCollector.MAX_ENTRY_BYTES + 200_000);
       for (SparseDeliveryEntry.Region region : entry.regions()) {
         assertEquals(1_000_000, BitSet.valueOf(region.delivery().unconfirmed()).cardinality());
         assertTrue(journaledIndexes.add(region.delivery().setpointIndex()));
       }
-    } while (collector.hasBacklog());
+    }
 
     assertEquals(deliveryCount, journaledIndexes.size());
   }

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public final class AcknowledgementBarrier {
     private final long startNanos;
     private final LongConsumer onPassed;
     private @Nullable Cancellable timeout;
+
+    /** The first gateway that had not cleared the entry. No other's report can release it. */
+    private @Nullable Gateway blockingGateway;
 
     private Waiter(long entryIndex, BitSet regions, long startNanos, LongConsumer onPassed) {
       this.entryIndex = entryIndex;
@@ -112,6 +116,7 @@ public final class AcknowledgementBarrier {
 
   public void restoreSnapshot(DeliverySnapshot snapshot) {
     gateways.clear();
+    waiters.forEach(waiter -> waiter.blockingGateway = null);
     snapshot.gateways().forEach(this::registerGateway);
     unknownGatewayExpiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
     recordCommit(snapshot.appliedIndex());
@@ -122,7 +127,8 @@ public final class AcknowledgementBarrier {
     if (gateway != null
         && (gateway.report == null || report.sequence() > gateway.report.sequence())) {
       gateway.report = report;
-      releaseClearedWaiters();
+      releaseClearedWaiters(
+          waiter -> waiter.blockingGateway == null || waiter.blockingGateway == gateway);
     }
   }
 
@@ -162,9 +168,11 @@ public final class AcknowledgementBarrier {
     for (Gateway gateway : gateways.values()) {
       if (gateway.report == null
           || !gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state)) {
+        waiter.blockingGateway = gateway;
         return false;
       }
     }
+    waiter.blockingGateway = null;
     return environment.getMonotonicNanos() - unknownGatewayExpiryNanos >= 0;
   }
 
@@ -173,12 +181,15 @@ public final class AcknowledgementBarrier {
     gateways
         .values()
         .removeIf(gateway -> !gateway.isRegistered && nowNanos - gateway.expiryNanos >= 0);
-    releaseClearedWaiters();
+    releaseClearedWaiters(_ -> true);
   }
 
-  private void releaseClearedWaiters() {
+  private void releaseClearedWaiters(Predicate<Waiter> isAffected) {
     if (!waiters.isEmpty()) {
-      waiters.stream().filter(this::isCleared).toList().forEach(this::releaseWaiter);
+      waiters.stream()
+          .filter(isAffected.and(this::isCleared))
+          .toList()
+          .forEach(this::releaseWaiter);
     }
   }
 

@@ -47,11 +47,28 @@ final class DeliveryCollector {
     }
   }
 
+  private static final class RecordList {
+    private final List<SparseDeliveryEntry.Region> records = new ArrayList<>();
+    private long byteCount;
+
+    void addRecord(SparseDeliveryEntry.Region record) {
+      records.add(record);
+      byteCount += RecordCodec.of(SparseDeliveryEntry.Region.class).computeSize(record);
+    }
+
+    boolean isFull() {
+      return byteCount >= MAX_ENTRY_BYTES;
+    }
+
+    Optional<SparseDeliveryEntry> createEntry() {
+      return records.isEmpty() ? Optional.empty() : Optional.of(new SparseDeliveryEntry(records));
+    }
+  }
+
   private final DeliveryHost host;
   private final DeliveryLedger ledger;
   private final Map<DeliveryKey, Bitmaps> bitmapsByKey = new TreeMap<>();
   private long tickCount;
-  private boolean hasBacklog;
 
   DeliveryCollector(DeliveryHost host, DeliveryLedger ledger) {
     this.host = host;
@@ -73,58 +90,54 @@ final class DeliveryCollector {
   }
 
   /**
-   * Marks every setpoint that the gateway may have sent without reporting it as unconfirmed. What
-   * it did report becomes due too, because a later leader will not wait for this gateway to repeat
-   * it.
+   * Marks every setpoint that {@code silentFeeds} may have sent without reporting it as
+   * unconfirmed, and returns entries with all that is not yet journaled. That includes what they
+   * did report, because a later leader will not wait for them to repeat it.
    */
-  void abandonGateway(GatewayFeed feed) {
-    ledger.getOpenDeliveries().forEach(delivery -> markUnconfirmed(delivery, feed));
-    for (Bitmaps bitmaps : bitmapsByKey.values()) {
-      if (bitmaps.dueTick != Long.MAX_VALUE) {
-        bitmaps.dueTick = tickCount;
+  List<SparseDeliveryEntry> abandonGateways(List<GatewayFeed> silentFeeds) {
+    var recipients = new PossibleRecipients(silentFeeds);
+    List<SparseDeliveryEntry> entries = new ArrayList<>();
+    var records = new RecordList();
+    for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
+      markUnconfirmed(delivery, recipients);
+      if (getBitmaps(delivery).dueTick != Long.MAX_VALUE) {
+        records.addRecord(createRecord(delivery, false));
+      }
+      if (records.isFull()) {
+        records.createEntry().ifPresent(entries::add);
+        records = new RecordList();
       }
     }
+    records.createEntry().ifPresent(entries::add);
+    return entries;
   }
 
   /** Returns the records that are due in this tick. The previous entry must have been applied. */
   Optional<SparseDeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
     tickCount++;
-    List<SparseDeliveryEntry.Region> records = new ArrayList<>();
-    long byteCount = 0;
-    hasBacklog = false;
+    var recipients = new PossibleRecipients(activeFeeds);
+    var records = new RecordList();
     for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
-      if (byteCount >= MAX_ENTRY_BYTES) {
-        hasBacklog = true;
+      if (records.isFull()) {
         break;
       }
       long finishedMillis = journalTimeMillis - delivery.finishMillis();
       if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
           || (finishedMillis >= 0
               && activeFeeds.stream().allMatch(feed -> feed.hasFinalResult(delivery.key())))) {
-        activeFeeds.forEach(feed -> markUnconfirmed(delivery, feed));
-        records.add(createRecord(delivery, true));
+        markUnconfirmed(delivery, recipients);
+        records.addRecord(createRecord(delivery, true));
         bitmapsByKey.remove(delivery.key());
       } else if (getBitmaps(delivery).dueTick <= tickCount) {
-        records.add(createRecord(delivery, false));
-      } else {
-        continue;
+        records.addRecord(createRecord(delivery, false));
       }
-      byteCount += RecordCodec.of(SparseDeliveryEntry.Region.class).computeSize(records.getLast());
     }
-    return records.isEmpty() ? Optional.empty() : Optional.of(new SparseDeliveryEntry(records));
+    return records.createEntry();
   }
 
-  /** Returns whether the last entry may have left out records that are due. */
-  boolean hasBacklog() {
-    return hasBacklog;
-  }
-
-  private void markUnconfirmed(OpenDelivery delivery, GatewayFeed feed) {
-    if (feed.hasFinalResult(delivery.key())) {
-      return;
-    }
+  private void markUnconfirmed(OpenDelivery delivery, PossibleRecipients recipients) {
     Bitmaps bitmaps = getBitmaps(delivery);
-    BitSet added = feed.findPossibleRecipients(delivery.key(), delivery.batteryCount());
+    BitSet added = recipients.findOffsets(delivery);
     added.andNot(bitmaps.applied);
     added.andNot(bitmaps.unconfirmed);
     if (!added.isEmpty()) {

@@ -187,23 +187,16 @@ final class GatewayFeed {
     return true;
   }
 
-  /**
-   * Returns the offsets of every battery to which the gateway may have sent the delivery's
-   * setpoints.
-   */
-  BitSet findPossibleRecipients(DeliveryKey delivery, int batteryCount) {
-    BitSet offsets = new BitSet();
-    if (delivery.setpointIndex() <= feedId) {
+  /** Adds the batteries outside the present roster that may have had the delivery's setpoints. */
+  void addFormerRecipients(OpenDelivery delivery, BitSet offsets) {
+    DeliveryKey key = delivery.key();
+    FormerRosters former = formerRosters.get(key.regionIndex());
+    if (key.setpointIndex() <= feedId) {
       // An earlier leader may have sent the setpoints, for rosters that this one has never seen.
-      offsets.set(0, batteryCount);
-      return offsets;
-    }
-    Arrays.stream(getRoster(delivery.regionIndex()).offsets()).forEach(offsets::set);
-    FormerRosters former = formerRosters.get(delivery.regionIndex());
-    if (former != null && delivery.setpointIndex() <= former.lastIndex()) {
+      offsets.set(0, delivery.batteryCount());
+    } else if (former != null && key.setpointIndex() <= former.lastIndex()) {
       offsets.or(former.offsets());
     }
-    return offsets.get(0, batteryCount);
   }
 
   /** Returns whether the rosters are known. The first report to a leader holds all of them. */

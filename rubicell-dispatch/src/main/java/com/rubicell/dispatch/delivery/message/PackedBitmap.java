@@ -39,17 +39,28 @@ public final class PackedBitmap {
   /** Sets the bits below {@code limit} in {@code bitmap}. */
   public static void addToBitmap(byte[] packedBitmap, int limit, BitSet bitmap) {
     ByteBuffer input = ByteBuffer.wrap(packedBitmap).order(ByteOrder.LITTLE_ENDIAN);
-    long[] words = new long[Math.ceilDiv(limit, Long.SIZE * Long.SIZE) * Long.SIZE];
-    for (int firstIndex = 0;
-        firstIndex < words.length && input.remaining() >= Long.BYTES;
-        firstIndex += Long.SIZE) {
+    for (int groupOffset = 0;
+        groupOffset < limit && input.remaining() >= Long.BYTES;
+        groupOffset += Long.SIZE * Long.SIZE) {
       for (long wordMask = input.getLong(); wordMask != 0; wordMask &= wordMask - 1) {
-        words[firstIndex + Long.numberOfTrailingZeros(wordMask)] = readWord(input);
+        addWord(
+            readWord(input),
+            groupOffset + Long.SIZE * Long.numberOfTrailingZeros(wordMask),
+            limit,
+            bitmap);
       }
     }
-    BitSet added = BitSet.valueOf(words);
-    added.clear(limit, Integer.MAX_VALUE);
-    bitmap.or(added);
+  }
+
+  /** Sets a run at a time: a hub's batteries are adjacent, and other gateways' are sparse. */
+  private static void addWord(long word, int wordOffset, int limit, BitSet bitmap) {
+    for (long rest = word; rest != 0; ) {
+      long restAfterRun = rest + Long.lowestOneBit(rest);
+      int start = wordOffset + Long.numberOfTrailingZeros(rest);
+      int end = wordOffset + Long.numberOfTrailingZeros(restAfterRun);
+      bitmap.set(Math.min(start, limit), Math.min(end, limit));
+      rest &= restAfterRun;
+    }
   }
 
   private static void writeWord(ByteBuffer output, long word) {

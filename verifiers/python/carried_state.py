@@ -130,7 +130,7 @@ class CarriedState:
             end_ms = instruction.end_ms if keeps_bookings else INFINITE_MS
             region_indexes = [region.region_index for region in instruction.regions]
             self.apply_cut(entry_index, Replacement(header.time_ms, instruction.start_ms, end_ms, region_indexes))
-            for span in create_spans(entry_index, instruction, entry.is_cease):
+            for span in create_spans(entry_index, instruction, entry.is_cease or entry.is_placeholder):
                 self.open_spans.add_span(span)
             return
         last_period = self._compute_last_period(instruction.end_ms)

@@ -55,6 +55,7 @@ REGISTRY_TYPES = {
     EntryType.RATING_RESTATEMENT,
 }
 """A rating change is a registry entry too, once a version 2 ruleset is journaled."""
+RESTORE_ID_PREFIX = "rubicell-restore-epoch-"
 SPAN_INSTRUCTION_TYPES = {EntryType.SPAN_INSTRUCTION, EntryType.INSTRUCTION_WITH_TERMS}
 CANCELLATION_TYPES = {EntryType.CANCELLATION, EntryType.CANCELLATION_WITH_SEQUENCE}
 MARKET_TYPES = {
@@ -248,6 +249,7 @@ class InstructionEntry:
     """The request's profile, of which `instruction` may be only the remainder."""
     skipped_region_indexes: list[int]
     is_cease: bool
+    is_placeholder: bool
 
 
 @dataclass(frozen=True)
@@ -355,6 +357,7 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
     requested_offsets_ms: list[int] = []
     requested_total_w: list[int] = []
     skipped_indexes: list[int] = []
+    is_placeholder = False
     is_cease = (offsets_ms, total_w) == ([0, 1000], [0, 0])
     if entry.header.entry_type in SPAN_INSTRUCTION_TYPES:
         requested_offsets_ms, requested_total_w = reader.read_list(reader.read_i32), reader.read_list(reader.read_i64)
@@ -362,6 +365,11 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
         _skip_at_risk(reader)
         if has_terms:
             _skip_client_sequence(reader)
+            is_placeholder = reader.read_bool("is_placeholder")
+        require(
+            not is_placeholder or (instruction_id.startswith(RESTORE_ID_PREFIX) and not any(total_w)),
+            f"a placeholder must have a total_w of 0 and an id that starts with {RESTORE_ID_PREFIX}",
+        )
         require_equal("count of requested_total_w", len(requested_total_w), len(requested_offsets_ms))
         is_cease = is_cease and not requested_offsets_ms
         require(is_cease or not skipped_indexes, "only a cease may have skipped_region_indexes")
@@ -392,4 +400,5 @@ def decode_instruction(entry: Entry, last_instruction: list[int]) -> Instruction
         requested_total_w or total_w,
         skipped_indexes,
         is_cease,
+        is_placeholder,
     )

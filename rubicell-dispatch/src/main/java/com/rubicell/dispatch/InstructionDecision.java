@@ -253,7 +253,8 @@ final class InstructionDecision {
         isRemainder ? request.totalWatts() : new long[0],
         skippedIndexes,
         atRisk,
-        Optional.empty());
+        Optional.empty(),
+        /* isPlaceholder= */ false);
   }
 
   private Optional<Refusal> findSettlementRefusal(int[] regionIndexes, Span span) {

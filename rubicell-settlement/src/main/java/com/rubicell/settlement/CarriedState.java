@@ -244,7 +244,7 @@ public final class CarriedState {
               header,
               entry.instruction(),
               entry.getCutEndMillis(),
-              entry.isCease(),
+              entry.isUnpaid(),
               lastLevelsPeriod);
     } else if (payload instanceof Instruction instruction) {
       // A leader writes this type until it has applied the ruleset, which may already be in force.

@@ -167,7 +167,8 @@ public final class SyntheticJournals {
 
   /**
    * Appends an instruction that has no request digest, and returns its index. {@code regions}
-   * ascend by index. It is a span instruction if the span rule is in force.
+   * ascend by index. It is a span instruction if the span rule is in force, and a placeholder if it
+   * has a restore's id.
    */
   public long appendInstruction(
       String instructionId,
@@ -192,6 +193,9 @@ public final class SyntheticJournals {
             pointOffsetsMillis,
             totalWatts,
             regions);
+    if (instructionId.startsWith(Instruction.RESTORE_ID_PREFIX)) {
+      return appendEntry(SpanInstruction.createPlaceholder(instruction));
+    }
     return appendEntry(isSpanRuleInForce() ? SpanInstruction.of(instruction) : instruction);
   }
 

@@ -4,7 +4,9 @@ import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.vectors.BundleSigner;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What both verifiers report about a booking that was accepted before the period of one bundle. */
 class BookingAuditTest {
@@ -39,6 +43,28 @@ class BookingAuditTest {
         1,
         "No receipt: instruction booking (entry 6) is billed 250 pence",
         bundle,
+        "--receipts",
+        createReceiptsFile());
+  }
+
+  /** The instruction is a bid of 10 MJ at 100 GBP/MWh. */
+  @ParameterizedTest
+  @CsvSource({"hold, -28", Instruction.RESTORE_ID_PREFIX + "2, 0"})
+  void billsZeroWattsAgainstTheBaselineUnlessARestoreWroteThem(
+      String instructionId, int expectedPence) throws IOException {
+    startJournals(GB_BALANCING);
+    journals.useCurrentEntryTypes();
+    journals.appendEntry(
+        new Baseline(
+            CALLER,
+            BOOKED_PERIOD,
+            List.of(new Baseline.Segment(0, 0, 1800, 1_000_000, 1_000_000))));
+    journals.appendBooking(instructionId, journals.getPeriodStartMillis(BOOKED_PERIOD), 0, 10, 0);
+
+    assertResult(
+        1,
+        instructionId + " (entry 7) is billed " + expectedPence + " pence",
+        writeBundle(),
         "--receipts",
         createReceiptsFile());
   }

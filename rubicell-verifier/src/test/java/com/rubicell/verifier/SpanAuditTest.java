@@ -453,10 +453,7 @@ class SpanAuditTest {
             request.pointOffsetsMillis(),
             request.totalWatts(),
             List.of(SyntheticJournals.splitLevels(0, request.totalWatts())));
-    long index =
-        journals.appendEntry(
-            new SpanInstruction(
-                instruction, new int[0], new long[0], new int[0], List.of(), Optional.empty()));
+    long index = journals.appendEntry(SpanInstruction.of(instruction));
     signReceipt(instructionId, index, request.computeDigest());
     return index;
   }

@@ -170,7 +170,7 @@ public final class MarketLedger {
         .filter(
             instruction ->
                 !(entry instanceof SpanInstruction span
-                    ? span.isCease()
+                    ? span.isUnpaid()
                     : new ProfilePoints(instruction.pointOffsetsMillis(), instruction.totalWatts())
                         .isCease()));
   }

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  *     and that it leaves unchanged
  * @param atRisk the bookings whose missing energy this instruction increases
  * @param clientSequence the request's position among those of its client
+ * @param isPlaceholder a restore wrote it for an instruction that it had to discard. It makes the
+ *     same cuts, and is not paid.
  */
 public record SpanInstruction(
     Instruction instruction,
@@ -25,7 +27,8 @@ public record SpanInstruction(
     long[] requestedTotalWatts,
     int[] skippedRegionIndexes,
     List<EnergyDeficit> atRisk,
-    @Since(6) Optional<ClientSequence> clientSequence)
+    @Since(6) Optional<ClientSequence> clientSequence,
+    @Since(6) boolean isPlaceholder)
     implements DispatchEntry {
   public SpanInstruction {
     boolean isCease = isCease(instruction, requestedOffsetsMillis);
@@ -59,12 +62,24 @@ public record SpanInstruction(
     if (!isCease) {
       Fields.requireEqual("skippedRegionIndexes.length", skippedRegionIndexes.length, 0);
     }
+    if (isPlaceholder
+        && !(instruction.instructionId().startsWith(Instruction.RESTORE_ID_PREFIX)
+            && Arrays.stream(instruction.totalWatts()).allMatch(watts -> watts == 0))) {
+      throw new IllegalArgumentException(
+          "a placeholder must have a total_w of 0 and an id that starts with "
+              + Instruction.RESTORE_ID_PREFIX);
+    }
   }
 
   /** Wraps an instruction that is carried out exactly as requested, and puts nothing at risk. */
   public static SpanInstruction of(Instruction instruction) {
     return new SpanInstruction(
-        instruction, new int[0], new long[0], new int[0], List.of(), Optional.empty());
+        instruction, new int[0], new long[0], new int[0], List.of(), Optional.empty(), false);
+  }
+
+  public static SpanInstruction createPlaceholder(Instruction instruction) {
+    return new SpanInstruction(
+        instruction, new int[0], new long[0], new int[0], List.of(), Optional.empty(), true);
   }
 
   @Override
@@ -74,6 +89,11 @@ public record SpanInstruction(
 
   public boolean isCease() {
     return isCease(instruction, requestedOffsetsMillis);
+  }
+
+  /** Returns whether settlement counts it as a cease, which needs and fixes no price. */
+  public boolean isUnpaid() {
+    return isPlaceholder || isCease();
   }
 
   private static boolean isCease(Instruction instruction, int[] requestedOffsetsMillis) {

@@ -1,6 +1,5 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -17,11 +16,9 @@ import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.SealDelay;
-import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -31,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 
 /**
  * Continues the dispatch journal after a gap. Each entry keeps its index, and its payload unless it
@@ -45,9 +41,6 @@ final class DispatchGapEditor {
   private final List<RestoreReport.DiscardedEntry> discardedEntries = new ArrayList<>();
   private final Set<String> discardedInstructionIds = new LinkedHashSet<>();
   private final Map<Integer, Long> lastCeaseIndexByRegion = new HashMap<>();
-
-  /** The spans after the first gap, whose cease has ended the earlier ones. */
-  private final Schedule schedule = new Schedule(Schedule.Snapshot.EMPTY);
 
   private int[] regionSizesBeforeGap = {};
   private boolean isImportIncomplete;
@@ -63,18 +56,6 @@ final class DispatchGapEditor {
    * as an empty one.
    */
   Entry editEntry(Entry entry) {
-    Entry edited = keepOrReplaceEntry(entry);
-    if (!replacedIndexes.isEmpty()) {
-      DispatchEntry.decode(edited)
-          .ifPresent(
-              payload ->
-                  schedule.applyEntry(
-                      entry.header().index(), entry.header().timeMillis(), payload));
-    }
-    return edited;
-  }
-
-  private Entry keepOrReplaceEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (journal.isLostEntry(header.index())) {
       if (replacedIndexes.isEmpty()) {
@@ -210,55 +191,20 @@ final class DispatchGapEditor {
         (payload instanceof SpanInstruction span ? span : SpanInstruction.of(original)).isCease();
     boolean usesSpanRule =
         payload instanceof SpanInstruction && dependencies.hasSpanRule(header.timeMillis());
-    Optional<ProfilePoints> points;
-    if (!isCease && !dependencies.usesMarketInputs(original)) {
-      // The same span makes the same cuts in other spans.
-      points =
-          Optional.of(
-              ProfilePoints.createConstant(
-                  0, (int) (original.getEndMillis() - original.startMillis())));
-    } else if (!isCease && usesSpanRule) {
-      points = selectUnpaidPoints(original, header.timeMillis());
-    } else {
-      points = Optional.of(FleetCease.createCeasePoints());
-    }
+    // The same span makes the same cuts. Without the span rule, every cut is that of a cease, and
+    // only a cease is not paid for its difference from a baseline.
+    ProfilePoints points =
+        isCease || (!usesSpanRule && dependencies.usesMarketInputs(original))
+            ? FleetCease.createCeasePoints()
+            : ProfilePoints.createConstant(
+                0, (int) (original.getEndMillis() - original.startMillis()));
     return substitutePayload(
         entry,
-        points
-            .flatMap(
-                present ->
-                    FleetCease.createReplacement(
-                        dependencies.state(), formatInstructionId(header), original, present))
-            .map(replacement -> usesSpanRule ? SpanInstruction.of(replacement) : replacement));
-  }
-
-  /**
-   * {@code gb-balancing} pays each second that starts within a span of 0 W for its difference from
-   * the baseline. This returns what is unpaid and makes the cuts of {@code original}: a cease,
-   * nothing, or 1 ms in which no second starts. If none does, it returns a cease.
-   */
-  private Optional<ProfilePoints> selectUnpaidPoints(Instruction original, long timeMillis) {
-    long startMillis = original.startMillis();
-    List<Span> spans =
-        Arrays.stream(original.getRegionIndexes())
-            .mapToObj(schedule::getLevels)
-            .flatMap(List::stream)
-            .filter(level -> !replacedIndexes.contains(level.instructionIndex()))
-            .map(Schedule.Level::span)
-            .toList();
-    LongFunction<List<Span>> remaindersOfCutEnd =
-        endMillis ->
-            spans.stream().map(span -> span.cut(startMillis, endMillis, timeMillis)).toList();
-    List<Span> remainders = remaindersOfCutEnd.apply(original.getEndMillis());
-    if (!remainders.equals(remaindersOfCutEnd.apply(Span.INFINITE_MILLIS))) {
-      if (remainders.equals(spans)) {
-        return Optional.empty();
-      }
-      if (startMillis % 1000 != 0 && remainders.equals(remaindersOfCutEnd.apply(startMillis + 1))) {
-        return Optional.of(ProfilePoints.createConstant(0, 1));
-      }
-    }
-    return Optional.of(FleetCease.createCeasePoints());
+        FleetCease.createReplacement(
+                dependencies.state(), formatInstructionId(header), original, points)
+            .map(
+                replacement ->
+                    usesSpanRule ? SpanInstruction.createPlaceholder(replacement) : replacement));
   }
 
   private Entry substitutePayload(Entry entry, Optional<DispatchEntry> replacement) {

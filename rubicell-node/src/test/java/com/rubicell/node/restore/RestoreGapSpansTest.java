@@ -15,7 +15,6 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An entry that depends on a lost enrolment must cut a kept instruction as it did before. */
 class RestoreGapSpansTest extends RestoreFixture {
@@ -76,54 +74,26 @@ class RestoreGapSpansTest extends RestoreFixture {
     assertEquals(0, Arrays.stream(replacement.totalWatts()).filter(level -> level != 0).count());
   }
 
-  /** Any instruction but a cease would be paid for its difference from the baseline. */
+  /** Any other instruction of 0 W would be paid for its difference from the baseline. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 30_000, 3_600_000})
-  void replacesADiscardedInstructionWithACeaseAtItsStartUnderGbBalancing(long leadMillis)
-      throws IOException {
-    List<Entry> restoredLog = restoreUnderGbBalancing(/* keptLeadMillis= */ 0, leadMillis);
-
-    assertTrue(
-        ((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isCease());
-    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
-  }
-
-  @Test
-  void keepsALaterBookingUnderGbBalancing() throws IOException {
-    List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
-
-    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
-    assertEquals(Optional.empty(), DispatchEntry.decode(restoredLog.getLast()));
-  }
-
-  @Test
-  void endsARunningInstructionAndKeepsALaterBookingUnderGbBalancing() throws IOException {
-    timeMillis += 250;
+  @CsvSource({
+    "0, 0, 0",
+    "0, 0, 30000",
+    "0, 0, 3600000",
+    "0, 3600000, 0",
+    "250, 3600000, 0",
+    "0, 30000, 0"
+  })
+  void makesTheSameCutsWithAnUnpaidPlaceholderUnderGbBalancing(
+      long delayMillis, long keptLeadMillis, long leadMillis) throws IOException {
+    timeMillis += delayMillis;
     appendEntry(dispatchLog, 1, SpanInstruction.of(createInstruction("cut", 0, 60_000, 1000)));
 
-    List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
-
-    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
-    Span span =
-        DispatchEntry.decode(restoredLog.getLast())
-            .orElseThrow()
-            .findInstruction()
-            .orElseThrow()
-            .getSpan();
-    assertEquals(Math.ceilDiv(span.startMillis(), 1000), Math.ceilDiv(span.endMillis(), 1000));
-  }
-
-  @Test
-  void keepsALaterBookingIfTheDiscardedInstructionStartsOnAWholeSecond() throws IOException {
-    appendEntry(dispatchLog, 1, SpanInstruction.of(createInstruction("cut", 0, 60_000, 1000)));
-
-    List<Entry> restoredLog = restoreUnderGbBalancing(3_600_000, /* leadMillis= */ 0);
+    List<Entry> restoredLog = restoreUnderGbBalancing(keptLeadMillis, leadMillis);
 
     assertTrue(
-        ((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isCease());
-    KnownIssue.expectFailure(
-        "under gb-balancing/2, a discarded instruction that cut another on a whole second ends later bookings",
-        () -> assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog)));
+        ((SpanInstruction) DispatchEntry.decode(restoredLog.getLast()).orElseThrow()).isUnpaid());
+    assertEquals(listKeptRemainders(dispatchLog), listKeptRemainders(restoredLog));
   }
 
   @Test

@@ -156,7 +156,8 @@ final class DispatchReplay {
               span.requestedTotalWatts(),
               span.skippedRegionIndexes(),
               List.of(),
-              span.clientSequence());
+              span.clientSequence(),
+              span.isPlaceholder());
       default -> entry;
     };
   }

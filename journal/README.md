@@ -16,6 +16,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Node messages: one record codec instead of SBE](node-messages.md)
 - [Node identity: clusters, installations and certificates](node-identity.md)
 - [Format evolution: versions on components instead of tags](format-evolution.md)
+- [Format 6: one stop, and facts in place of inference](format-6.md)
 - [Size limits: refuse or divide before the append](size-limits.md)
 
 ## Dispatch

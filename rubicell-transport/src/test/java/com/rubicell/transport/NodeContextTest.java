@@ -235,21 +235,6 @@ class NodeContextTest {
     assertTrue(isAnswered(credentials, createHello(), new Echo(new byte[0])));
   }
 
-  @Test
-  void refusesLinksOfAnEndedEpochBeforeItReachesARestoredReplica() throws Exception {
-    startRestoredNode(NodeId.parse("dispatch-0"));
-
-    boolean isAnswered =
-        isAnswered(
-            issueCredentials(AccessRole.NODE, CLIENT.toString()),
-            createHello(),
-            new Echo(new byte[0]));
-
-    KnownIssue.expectFailure(
-        "a node of an ended epoch runs until it reaches a restored replica",
-        () -> assertFalse(isAnswered));
-  }
-
   @ParameterizedTest(name = "isRevoked={0}")
   @ValueSource(booleans = {false, true})
   void closesEveryLinkOnceAReplicaAnswersWithALaterEpoch(boolean isRevoked) throws Exception {

@@ -1,5 +1,6 @@
 package com.rubicell.client.operator;
 
+import com.rubicell.transport.ApiHeaders;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.security.Credentials;
 import com.rubicell.transport.NettyTransport;
@@ -49,6 +50,7 @@ public class ApiClient implements AutoCloseable {
   private final HttpClient httpClient;
   private final Optional<Credentials> credentials;
   private final Map<URI, ApiConnection> connections = new HashMap<>();
+  private final EpochTracker epochs = new EpochTracker();
   private @Nullable EventLoopGroup eventLoopGroup;
   private volatile int preferredIndex;
 
@@ -211,7 +213,7 @@ public class ApiClient implements AutoCloseable {
     }
     return httpClient
         .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(response -> new ApiResponse(response.statusCode(), response.body()))
+        .thenApply(response -> epochs.checkEpoch(new ApiResponse(response.statusCode(), response.body()), response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
         // The request's own timeout ends when the response headers arrive.
         .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -229,7 +231,7 @@ public class ApiClient implements AutoCloseable {
         uri.getScheme().equalsIgnoreCase("https")
             ? Optional.of(createHttp2Context())
             : Optional.empty();
-    return new ApiConnection(eventLoopGroup.next(), uri, tlsContext);
+    return new ApiConnection(eventLoopGroup.next(), uri, tlsContext, epochs);
   }
 
   @Override

@@ -37,12 +37,14 @@ final class ApiConnection {
   private final int port;
   private final Optional<SslContext> tlsContext;
   private final Http2Headers headers;
+  private final EpochTracker epochs;
 
   /** The end of a chain of stages, so that requests that wait for the session keep their order. */
   private @Nullable CompletableFuture<Http2Session> session;
 
   /** {@code tlsContext} is empty for plaintext. Futures complete on {@code eventLoop}. */
-  ApiConnection(EventLoop eventLoop, URI uri, Optional<SslContext> tlsContext) {
+  ApiConnection(EventLoop eventLoop, URI uri, Optional<SslContext> tlsContext, EpochTracker epochs) {
+    this.epochs = epochs;
     this.eventLoop = eventLoop;
     this.uri = uri;
     this.tlsContext = tlsContext;
@@ -137,7 +139,7 @@ final class ApiConnection {
   }
 
   private void openSession(InetSocketAddress address, CompletableFuture<Http2Session> opening) {
-    var newSession = new Http2Session(opening);
+    var newSession = new Http2Session(opening, epochs);
     ChannelFuture connection =
         new Bootstrap()
             .group(eventLoop)

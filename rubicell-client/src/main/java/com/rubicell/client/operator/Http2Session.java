@@ -1,5 +1,6 @@
 package com.rubicell.client.operator;
 
+import com.rubicell.transport.ApiHeaders;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -32,6 +33,7 @@ final class Http2Session extends Http2EventAdapter {
     private final CompletableFuture<ApiResponse> response;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private int status;
+    private @Nullable CharSequence epochHeader;
 
     private Exchange(CompletableFuture<ApiResponse> response) {
       this.response = response;
@@ -39,6 +41,7 @@ final class Http2Session extends Http2EventAdapter {
   }
 
   private final CompletableFuture<Http2Session> opening;
+  private final EpochTracker epochs;
   private final Map<Integer, Exchange> exchangesByStream = new HashMap<>();
   private final Http2ConnectionHandler handler =
       new Http2ConnectionHandlerBuilder()
@@ -49,8 +52,9 @@ final class Http2Session extends Http2EventAdapter {
   private @Nullable ChannelHandlerContext context;
 
   /** {@code opening} completes when the server's settings arrive. */
-  Http2Session(CompletableFuture<Http2Session> opening) {
+  Http2Session(CompletableFuture<Http2Session> opening, EpochTracker epochs) {
     this.opening = opening;
+    this.epochs = epochs;
     handler.connection().addListener(this);
   }
 
@@ -120,6 +124,7 @@ final class Http2Session extends Http2EventAdapter {
     Exchange exchange = exchangesByStream.get(streamId);
     if (exchange != null && headers.status() != null) {
       exchange.status = Integer.parseInt(headers.status().toString());
+      exchange.epochHeader = headers.get(ApiHeaders.EPOCH);
     }
     onDataRead(source, streamId, Unpooled.EMPTY_BUFFER, 0, endsStream);
   }
@@ -135,7 +140,8 @@ final class Http2Session extends Http2EventAdapter {
       exchange.body.writeBytes(ByteBufUtil.getBytes(data));
       if (endsStream) {
         exchangesByStream.remove(streamId);
-        exchange.response.complete(new ApiResponse(exchange.status, exchange.body.toByteArray()));
+        var response = new ApiResponse(exchange.status, exchange.body.toByteArray());
+        exchange.response.completeAsync(() -> epochs.checkEpoch(response, exchange.epochHeader), Runnable::run);
       }
     }
     return data.readableBytes() + padding;

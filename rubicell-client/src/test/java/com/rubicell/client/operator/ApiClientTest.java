@@ -1,5 +1,7 @@
 package com.rubicell.client.operator;
 
+import com.rubicell.transport.ApiHeaders;
+import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -76,6 +78,24 @@ class ApiClientTest {
 
     assertEquals(1, result.path("unchanged_count").asInt());
     assertEquals(expectedWarningCount, result.path("warnings").size());
+  }
+
+  @Test
+  void passesOverANodeFromBeforeARestore() throws IOException {
+    var epochs = new ArrayDeque<>(List.of("2", "1", "2", "1", "1"));
+    server.createContext(
+        "/v1/regions",
+        exchange -> {
+          String epoch = epochs.remove();
+          exchange.getResponseHeaders().add(ApiHeaders.EPOCH, epoch);
+          exchange.sendResponseHeaders(epoch.equals("2") ? 200 : 404, -1);
+          exchange.close();
+        });
+
+    assertEquals(200, client.get("/v1/regions").status());
+    assertEquals(200, client.get("/v1/regions").status());
+    String message = assertThrows(IOException.class, () -> client.get("/v1/regions")).getMessage();
+    assertTrue(message.contains("has epoch 1, but the cluster was restored as epoch 2"), message);
   }
 
   /** A request before the import would delay it, perhaps past the start of its first period. */

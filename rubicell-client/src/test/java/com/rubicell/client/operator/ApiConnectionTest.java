@@ -1,5 +1,7 @@
 package com.rubicell.client.operator;
 
+import com.rubicell.transport.ApiHeaders;
+import java.io.UncheckedIOException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -49,6 +51,7 @@ final class ApiConnectionTest {
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("test", 2);
   private final BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
   private final List<Integer> receivedBytes = new CopyOnWriteArrayList<>();
+  private volatile int serverEpoch = 2;
   private Channel listener;
   private ApiConnection connection;
 
@@ -67,7 +70,7 @@ final class ApiConnectionTest {
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
     connection =
         new ApiConnection(
-            group.next(), URI.create("http://localhost:" + port + "/echo"), Optional.empty());
+            group.next(), URI.create("http://localhost:" + port + "/echo"), Optional.empty(), new EpochTracker());
   }
 
   @AfterEach
@@ -111,7 +114,7 @@ final class ApiConnectionTest {
   void invalidAddressIsConnectFailure() {
     connection =
         new ApiConnection(
-            group.next(), URI.create("http://localhost:70005/echo"), Optional.empty());
+            group.next(), URI.create("http://localhost:70005/echo"), Optional.empty(), new EpochTracker());
 
     assertInstanceOf(
         ConnectException.class, getFailure(postByte(1).orTimeout(20, TimeUnit.SECONDS)));
@@ -164,6 +167,17 @@ final class ApiConnectionTest {
   }
 
   @Test
+  void answerFromBeforeARestoreIsAFailureThatMayHaveHadAnEffect() throws Exception {
+    postByte(1).get();
+
+    serverEpoch = 1;
+    assertInstanceOf(UncheckedIOException.class, getFailure(postByte(2)));
+
+    serverEpoch = 3;
+    assertEquals(202, postByte(3).get().status());
+  }
+
+  @Test
   void timeoutKeepsTheConnection() throws Exception {
     assertInstanceOf(
         TimeoutException.class,
@@ -190,7 +204,7 @@ final class ApiConnectionTest {
       if (value != UNANSWERED_BYTE) {
         var _ =
             context.write(
-                new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("202"))
+                new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("202").setInt(ApiHeaders.EPOCH, serverEpoch))
                     .stream(frame.stream()));
         var _ =
             context.writeAndFlush(

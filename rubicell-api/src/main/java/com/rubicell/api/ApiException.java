@@ -2,6 +2,8 @@ package com.rubicell.api;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.dispatch.request.RevocationFollower;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.security.Identity;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
@@ -19,6 +21,16 @@ public final class ApiException extends RuntimeException {
 
   public static ApiException createInvalid(String detail) {
     return new ApiException(400, "invalid", detail);
+  }
+
+  public static ApiException createStaleRevocations(NodeId nodeId) {
+    return new ApiException(
+        503,
+        "no_quorum",
+        nodeId
+            + " has not loaded the revocations from a dispatch leader in the last "
+            + RevocationFollower.MAX_CONFIRMATION_AGE.toSeconds()
+            + " s");
   }
 
   public static ApiException createRevoked(Identity caller) {

@@ -3,6 +3,7 @@ package com.rubicell.api;
 import com.rubicell.api.console.ConsoleLogin;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
+import com.rubicell.transport.ApiHeaders;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -30,27 +31,29 @@ public final class ApiServer {
 
   private final NodeContext node;
   private final CallerLimits limits;
-  private final BooleanSupplier hasLoadedRevocations;
+  private final String epochText;
+  private final BooleanSupplier hasCurrentRevocations;
   private final Map<HttpConnection, CertificateSummary> certificates = new HashMap<>();
   private final long startNanos = System.nanoTime();
   private List<ApiRouter.Endpoint> endpoints = List.of();
 
-  ApiServer(NodeContext node, CallerLimits limits, BooleanSupplier hasLoadedRevocations) {
+  ApiServer(NodeContext node, CallerLimits limits, BooleanSupplier hasCurrentRevocations) {
     this.node = node;
     this.limits = limits;
-    this.hasLoadedRevocations = hasLoadedRevocations;
+    this.epochText = Integer.toString(node.getSettings().epoch());
+    this.hasCurrentRevocations = hasCurrentRevocations;
   }
 
   /**
    * Lets {@code routes} register the endpoints, and returns once the server listens.
    *
-   * @param hasLoadedRevocations whether a dispatch leader has answered since this process started
+   * @param hasCurrentRevocations whether a dispatch leader has recently confirmed the revocations
    */
   public static ApiServer start(
-      NodeContext node, BooleanSupplier hasLoadedRevocations, Consumer<ApiRouter> routes)
+      NodeContext node, BooleanSupplier hasCurrentRevocations, Consumer<ApiRouter> routes)
       throws IOException, InterruptedException {
     Vertx vertx = HttpListeners.createVertx();
-    var server = new ApiServer(node, new CallerLimits(vertx), hasLoadedRevocations);
+    var server = new ApiServer(node, new CallerLimits(vertx), hasCurrentRevocations);
     var router = new ApiRouter(vertx, server::authenticateCaller);
     routes.accept(router);
     try (InputStream input = ApiServer.class.getResourceAsStream("openapi.yaml")) {
@@ -94,6 +97,7 @@ public final class ApiServer {
   }
 
   Identity authenticateCaller(RoutingContext routing, ApiRouter.Endpoint endpoint) {
+    routing.response().putHeader(ApiHeaders.EPOCH, epochText);
     if (node.getTlsProvider().isEmpty()) {
       return new Identity(Collections.min(endpoint.allowedRoles()), "plaintext");
     }
@@ -105,11 +109,8 @@ public final class ApiServer {
         endpoint.method().equals(HttpMethod.GET)
             || endpoint.path().equals(ConsoleLogin.LINK_PATH)
             || endpoint.path().equals(RenewalServer.REENROLL_PATH);
-    if (mayBypassLeader && !hasLoadedRevocations.getAsBoolean()) {
-      throw new ApiException(
-          503,
-          "no_quorum",
-          node.getNodeId() + " has not yet loaded the revocations from a dispatch leader");
+    if (mayBypassLeader && !hasCurrentRevocations.getAsBoolean()) {
+      throw ApiException.createStaleRevocations(node.getNodeId());
     }
     Optional<String> refusal = findRefusal(certificate);
     if (refusal.isPresent()) {

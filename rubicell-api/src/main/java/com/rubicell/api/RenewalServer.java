@@ -52,13 +52,16 @@ public final class RenewalServer {
   private int connectionCount;
 
   private RenewalServer(
-      NodeContext node, Path directory, DispatchAccess access, BooleanSupplier hasLoadedRevocations)
+      NodeContext node,
+      Path directory,
+      DispatchAccess access,
+      BooleanSupplier hasCurrentRevocations)
       throws IOException {
     this.access = access;
     authority = CertificateAuthority.load(directory);
     revocations = node.getRevocations();
     records = new RenewalRecords(Files.createDirectories(directory.resolve("issued")));
-    authenticator = new ApiServer(node, new CallerLimits(vertx), hasLoadedRevocations);
+    authenticator = new ApiServer(node, new CallerLimits(vertx), hasCurrentRevocations);
   }
 
   /**
@@ -67,11 +70,11 @@ public final class RenewalServer {
    * renew without an administrator; see journal/bulk-certificates.md.
    */
   public static void startIfEnabled(
-      NodeContext node, DispatchAccess access, BooleanSupplier hasLoadedRevocations)
+      NodeContext node, DispatchAccess access, BooleanSupplier hasCurrentRevocations)
       throws IOException, InterruptedException {
     Path directory = node.getNodeDirectory().resolve(CertificateAuthority.RENEWAL_DIRECTORY);
     if (node.getTlsProvider().isPresent() && Files.exists(directory)) {
-      new RenewalServer(node, directory, access, hasLoadedRevocations).startListener(node);
+      new RenewalServer(node, directory, access, hasCurrentRevocations).startListener(node);
     }
   }
 

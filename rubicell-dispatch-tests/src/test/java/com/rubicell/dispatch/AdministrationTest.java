@@ -31,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class AdministrationTest {
@@ -260,6 +261,34 @@ class AdministrationTest {
     assertEquals(List.of(1, 1), pageSizes);
     assertEquals(expectedKeys, runningKeys);
     assertEquals(expectedKeys, newKeys);
+  }
+
+  @Test
+  void expiresTheRevocationsOfAnApiNodeOnlyWhileItIsCutOff() {
+    var isCutOff = new AtomicBoolean();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(isCutOff.get() && message instanceof RevocationFollower.RevocationPage));
+    var environment = fixture.simulation.startNode(NodeId.of(NodeRole.API, 2));
+    var follower =
+        new RevocationFollower(
+            environment, new LeaderTracker(environment, DispatchFixture.SETTINGS), _ -> {});
+    assertFalse(follower.isCurrent());
+    fixture.runForMillis(70_000);
+    assertTrue(follower.isCurrent());
+
+    isCutOff.set(true);
+    fixture.runForMillis(58_000);
+    assertTrue(follower.isCurrent());
+    fixture.runForMillis(2_000);
+    assertFalse(follower.isCurrent());
+
+    isCutOff.set(false);
+    fixture.runForMillis(200);
+    assertTrue(follower.isCurrent());
   }
 
   private List<String> followRevocations(int gatewayIndex) {

@@ -58,8 +58,8 @@ public final class ApiNode {
         NodeMain.sharesFewCores(context)
             ? CompletableFuture.allOf()
             : ApiWarmUp.startWarmUp(context, access);
-    RenewalServer.startIfEnabled(context, access, revocations::hasLoaded);
-    var console = new ConsoleServer(context);
+    RenewalServer.startIfEnabled(context, access, revocations::isCurrent);
+    var console = new ConsoleServer(context, revocations::isCurrent);
     console.start(
         client,
         instructionRoutes,
@@ -68,7 +68,7 @@ public final class ApiNode {
     ApiServer server =
         ApiServer.start(
             context,
-            revocations::hasLoaded,
+            revocations::isCurrent,
             router -> {
               console.registerLinkRoute(router);
               instructionRoutes.register(router);

@@ -21,7 +21,6 @@ import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
 import com.rubicell.security.PrivateFiles;
-import com.rubicell.testkit.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.DataInputStream;

@@ -21,6 +21,7 @@ import com.rubicell.transport.NodeContext;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * The web console of an api node. It has its own port and HTTP thread, so the operator's port
@@ -42,6 +44,10 @@ public final class ConsoleServer {
   private static final int MAX_CONNECTIONS = 1024;
   private static final int MAX_EVENT_COUNT = DispatchRequest.ListEvents.MAX_LIMIT;
   private static final int MAX_CEASE_BYTES = 64 << 10;
+
+  /** These show a lost quorum, so they work without a leader however long it is missing. */
+  private static final Set<String> HEALTH_PATHS = Set.of("/session", "/overview");
+
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(
           "content-security-policy",
@@ -61,10 +67,12 @@ public final class ConsoleServer {
 
   private final NodeContext node;
   private final ConsoleLogin login;
+  private final BooleanSupplier hasCurrentRevocations;
   private int connectionCount;
 
-  public ConsoleServer(NodeContext node) {
+  public ConsoleServer(NodeContext node, BooleanSupplier hasCurrentRevocations) {
     this.node = node;
+    this.hasCurrentRevocations = hasCurrentRevocations;
     this.login = new ConsoleLogin(node);
   }
 
@@ -91,6 +99,11 @@ public final class ConsoleServer {
             vertx,
             (routing, endpoint) -> {
               Identity caller = login.authenticateCaller(routing);
+              if (endpoint.method().equals(HttpMethod.GET)
+                  && !HEALTH_PATHS.contains(endpoint.path())
+                  && !hasCurrentRevocations.getAsBoolean()) {
+                throw ApiException.createStaleRevocations(node.getNodeId());
+              }
               limits.checkRequestRate(caller, routing, endpoint);
               return caller;
             });

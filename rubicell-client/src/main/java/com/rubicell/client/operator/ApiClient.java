@@ -1,8 +1,8 @@
 package com.rubicell.client.operator;
 
-import com.rubicell.transport.ApiHeaders;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.security.Credentials;
+import com.rubicell.transport.ApiHeaders;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -213,7 +213,11 @@ public class ApiClient implements AutoCloseable {
     }
     return httpClient
         .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(response -> epochs.checkEpoch(new ApiResponse(response.statusCode(), response.body()), response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
+        .thenApply(
+            response ->
+                epochs.checkEpoch(
+                    new ApiResponse(response.statusCode(), response.body()),
+                    response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
         // The request's own timeout ends when the response headers arrive.
         .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
   }

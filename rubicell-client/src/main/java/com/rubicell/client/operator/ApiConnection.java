@@ -43,7 +43,8 @@ final class ApiConnection {
   private @Nullable CompletableFuture<Http2Session> session;
 
   /** {@code tlsContext} is empty for plaintext. Futures complete on {@code eventLoop}. */
-  ApiConnection(EventLoop eventLoop, URI uri, Optional<SslContext> tlsContext, EpochTracker epochs) {
+  ApiConnection(
+      EventLoop eventLoop, URI uri, Optional<SslContext> tlsContext, EpochTracker epochs) {
     this.epochs = epochs;
     this.eventLoop = eventLoop;
     this.uri = uri;

@@ -23,7 +23,10 @@ final class EpochTracker {
       int expectedEpoch = highestEpoch.accumulateAndGet(epoch, Math::max);
       if (epoch < expectedEpoch) {
         String message =
-            "the api node has epoch " + epoch + ", but the cluster was restored as epoch " + expectedEpoch;
+            "the api node has epoch "
+                + epoch
+                + ", but the cluster was restored as epoch "
+                + expectedEpoch;
         throw new UncheckedIOException(message, new IOException(message));
       }
     }

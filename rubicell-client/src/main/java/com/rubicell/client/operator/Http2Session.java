@@ -141,7 +141,8 @@ final class Http2Session extends Http2EventAdapter {
       if (endsStream) {
         exchangesByStream.remove(streamId);
         var response = new ApiResponse(exchange.status, exchange.body.toByteArray());
-        exchange.response.completeAsync(() -> epochs.checkEpoch(response, exchange.epochHeader), Runnable::run);
+        exchange.response.completeAsync(
+            () -> epochs.checkEpoch(response, exchange.epochHeader), Runnable::run);
       }
     }
     return data.readableBytes() + padding;

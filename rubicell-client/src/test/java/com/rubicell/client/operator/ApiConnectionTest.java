@@ -1,12 +1,11 @@
 package com.rubicell.client.operator;
 
-import com.rubicell.transport.ApiHeaders;
-import java.io.UncheckedIOException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.rubicell.transport.ApiHeaders;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -19,6 +18,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -70,7 +70,10 @@ final class ApiConnectionTest {
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
     connection =
         new ApiConnection(
-            group.next(), URI.create("http://localhost:" + port + "/echo"), Optional.empty(), new EpochTracker());
+            group.next(),
+            URI.create("http://localhost:" + port + "/echo"),
+            Optional.empty(),
+            new EpochTracker());
   }
 
   @AfterEach
@@ -114,7 +117,10 @@ final class ApiConnectionTest {
   void invalidAddressIsConnectFailure() {
     connection =
         new ApiConnection(
-            group.next(), URI.create("http://localhost:70005/echo"), Optional.empty(), new EpochTracker());
+            group.next(),
+            URI.create("http://localhost:70005/echo"),
+            Optional.empty(),
+            new EpochTracker());
 
     assertInstanceOf(
         ConnectException.class, getFailure(postByte(1).orTimeout(20, TimeUnit.SECONDS)));
@@ -204,7 +210,10 @@ final class ApiConnectionTest {
       if (value != UNANSWERED_BYTE) {
         var _ =
             context.write(
-                new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("202").setInt(ApiHeaders.EPOCH, serverEpoch))
+                new DefaultHttp2HeadersFrame(
+                        new DefaultHttp2Headers()
+                            .status("202")
+                            .setInt(ApiHeaders.EPOCH, serverEpoch))
                     .stream(frame.stream()));
         var _ =
             context.writeAndFlush(

@@ -7,6 +7,7 @@ import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,10 +21,16 @@ public final class RevocationFollower {
   /** About 40 KB, which does not noticeably delay the other messages of a link. */
   static final int MAX_PAGE_SIZE = 1024;
 
+  /** An api node serves callers by itself for this long after a leader has confirmed its list. */
+  public static final Duration MAX_CONFIRMATION_AGE = Duration.ofMinutes(1);
+
+  private static final long CONFIRMATION_INTERVAL_NANOS = 1_000_000_000;
   private static final long API_POLL_INTERVAL_NANOS = 50_000_000;
   private static final long POLL_INTERVAL_NANOS = 250_000_000;
 
-  /** Asks for the keys from {@code firstIndex}. After the first load, an empty page is not sent. */
+  /**
+   * Asks for the keys from {@code firstIndex}. With {@code hasLoaded}, an empty page is not sent.
+   */
   @MessageId(32)
   public record RevocationPoll(int firstIndex, boolean hasLoaded) implements Message {
     /** Returns the answer of a leader whose {@link RevocationEntry#getKey}s are {@code keys}. */
@@ -49,6 +56,7 @@ public final class RevocationFollower {
   private final Consumer<String> listener;
   private int keyCount;
   private volatile boolean hasLoaded;
+  private volatile long confirmationNanos;
 
   /** {@code listener} receives each {@link RevocationEntry#getKey} once, on the node thread. */
   public RevocationFollower(
@@ -58,9 +66,7 @@ public final class RevocationFollower {
     environment.registerHandler(RevocationPage.class, Set.of(NodeRole.DISPATCH), this::handlePage);
     leaderTracker.track(JournalIds.DISPATCH, this::sendPoll);
     environment.scheduleRepeating(
-        environment.getNodeId().role() == NodeRole.API
-            ? API_POLL_INTERVAL_NANOS
-            : POLL_INTERVAL_NANOS,
+        isApiNode() ? API_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS,
         () -> leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::sendPoll));
   }
 
@@ -69,8 +75,25 @@ public final class RevocationFollower {
     return hasLoaded;
   }
 
+  /**
+   * Returns whether an api node's list was whole within {@link #MAX_CONFIRMATION_AGE}. Thread-safe.
+   */
+  public boolean isCurrent() {
+    return hasLoaded && getConfirmationAgeNanos() < MAX_CONFIRMATION_AGE.toNanos();
+  }
+
+  private long getConfirmationAgeNanos() {
+    return environment.getMonotonicNanos() - confirmationNanos;
+  }
+
+  private boolean isApiNode() {
+    return environment.getNodeId().role() == NodeRole.API;
+  }
+
   private void sendPoll(NodeId leader) {
-    environment.send(leader, new RevocationPoll(keyCount, hasLoaded));
+    boolean needsConfirmation =
+        isApiNode() && getConfirmationAgeNanos() >= CONFIRMATION_INTERVAL_NANOS;
+    environment.send(leader, new RevocationPoll(keyCount, hasLoaded && !needsConfirmation));
   }
 
   private void handlePage(NodeId leader, RevocationPage page) {
@@ -80,6 +103,7 @@ public final class RevocationFollower {
     page.keys().forEach(listener);
     keyCount += page.keys().size();
     if (page.isLast()) {
+      confirmationNanos = environment.getMonotonicNanos();
       hasLoaded = true;
     } else {
       sendPoll(leader);

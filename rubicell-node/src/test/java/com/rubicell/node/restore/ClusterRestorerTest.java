@@ -29,7 +29,6 @@ import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.DirectoryArchive;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

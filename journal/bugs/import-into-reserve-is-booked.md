@@ -7,8 +7,9 @@
 - **Rejected.** Assuming that every battery at the lowest level lacks its whole reserve needs no message. But a fleet that rests at a reserve of 20% would be offered about a third less after a booked charge.
 - **Cost.** Two components of `GatewayReport` in format version 5. An older gateway reports 0.
 - **Remains.** The sums are not journaled, so a new leader lacks them until the gateways' first reports. They include excluded batteries, and stay with the present region of a battery that will move.
-- **Open regression.** A second tester found that a large battery far below its reserve cancels an import that others take, even if it is excluded or can hardly import: 2,500 W were offered instead of 20,000 W.
-  That only refuses, while the fixed bug sold energy that did not exist, so the fix stays. `reserveTakesNoMoreThanItsBatteryCanImport` and `excludedReserveTakesNoImportFromBatteriesAtTheLowestLevel` are expected to fail.
+- **Regression.** A second tester found that a large battery far below its reserve cancels an import that others take, even if it is excluded or can hardly import: 2,500 W were offered instead of 20,000 W.
 - **Failed attempt.** The thresholds took no more of a ramp than the power limits of the batteries at the last charge level allow. A third tester found that the rest of a short import then lifted the empty batteries
-  in the projection: 20,000 W were accepted and half was delivered. It was undone (`offersNoPowerOfBatteriesThatAShortImportLeavesEmpty`). A fix needs each battery's deficit in the gateway's report.
+  in the projection: 20,000 W were accepted and half was delivered. It was undone (`offersNoPowerOfBatteriesThatAShortImportLeavesEmpty`).
+- **Second fix.** The [projection by time to go](../booked-energy.md) gives the reported sum to the batteries at the lowest level, pro rata to their reserves and at most those.
+  Each must import its own part. `reserveTakesNoMoreThanItsBatteryCanImport` and `excludedReserveTakesNoImportFromBatteriesAtTheLowestLevel` test that.
 - **Tests.** `EnergyProjectionTest.offersNoImportThatRefillsTheReserve` and `offersNoRoomThatAChargeAboveTheCapacityTakes`.

@@ -2,7 +2,6 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.ScheduleChange;
@@ -32,13 +31,14 @@ import java.util.stream.LongStream;
 
 /**
  * Times the dispatch state's operations that grow with the fleet or with a day's outcomes. Its
- * arguments are the number of batteries and of their models, such as 2000000 8.
+ * arguments are the numbers of batteries, of their models and optionally of regions: 2000000 8 330.
  */
 public final class DispatchStateBenchmark {
-  private static final int REGION_COUNT = 40;
   private static final int OUTCOMES_PER_DAY = 2_000 * 60 * 24;
   private static final ParallelLoop PARALLEL =
       (count, body) -> IntStream.range(0, count).parallel().forEach(body);
+
+  private static int regionCount;
 
   private DispatchStateBenchmark() {}
 
@@ -46,6 +46,7 @@ public final class DispatchStateBenchmark {
     var state =
         new DispatchState(
             new ClusterSettings("benchmark", 1, 5, 1, 3, 1800, 60, 60, 0, 250, 15, 60));
+    regionCount = arguments.length > 2 ? Integer.parseInt(arguments[2]) : 40;
     Fleet fleet = state.getFleet();
     enrolFleet(fleet, Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
     measureSplit(
@@ -65,7 +66,9 @@ public final class DispatchStateBenchmark {
                 .map(factor -> factor * 234 * fleet.getBatteryCount())
                 .toArray()));
     measureStress(state);
-    measureBookings(state);
+    measureBookings(state, 200, /* reverses= */ false);
+    measureBookings(state, 1_500, /* reverses= */ true);
+    measureAvailability(fleet);
     measureSnapshot("fleet", Fleet.Snapshot.class, fleet::captureSnapshot, Fleet::new);
 
     var events = new EventStore(EventStore.Snapshot.EMPTY);
@@ -98,7 +101,7 @@ public final class DispatchStateBenchmark {
 
   private static void measureSplit(String name, DispatchState state, Profile profile) {
     Fleet fleet = state.getFleet();
-    int[] regionIndexes = IntStream.range(0, REGION_COUNT).toArray();
+    int[] regionIndexes = IntStream.range(0, regionCount).toArray();
     int runCount = 100_000_000 / fleet.getBatteryCount() / profile.watts().length + 4;
     var result =
         (Splitter.Feasible)
@@ -106,13 +109,12 @@ public final class DispatchStateBenchmark {
                 name + ": split, one thread",
                 runCount,
                 () ->
-                    new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of())
+                    createSplitter(state, ParallelLoop.SEQUENTIAL)
                         .splitInstruction(regionIndexes, profile));
     measureOperation(
         name + ": split, parallel",
         runCount,
-        () ->
-            new Splitter(state, PARALLEL, _ -> List.of()).splitInstruction(regionIndexes, profile));
+        () -> createSplitter(state, PARALLEL).splitInstruction(regionIndexes, profile));
     List<byte[]> columns =
         result.regions().stream().flatMap(split -> split.columns().stream()).toList();
     long setpointCount =
@@ -129,7 +131,7 @@ public final class DispatchStateBenchmark {
 
   /** Times splits that start from the previous one's setpoints, as in a stress event. */
   private static void measureStress(DispatchState state) {
-    var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
+    var splitter = createSplitter(state, ParallelLoop.SEQUENTIAL);
     var random = new SplittableRandom(1);
     measureOperation(
         "100 regional splits in a burst",
@@ -139,65 +141,88 @@ public final class DispatchStateBenchmark {
                 .mapToObj(
                     index ->
                         splitter.splitInstruction(
-                            new int[] {index % REGION_COUNT},
+                            new int[] {index % regionCount},
                             Profile.createConstant(
                                 0,
                                 300_000,
                                 random.nextLong(-1_500, 1_500)
-                                    * state.getBatteryCount(index % REGION_COUNT))))
+                                    * state.getBatteryCount(index % regionCount))))
                 .toList());
   }
 
-  /** Times what bookings add to the leader's work, with 48 blocks in each region. */
-  private static void measureBookings(DispatchState state) {
-    int[] regionIndexes = IntStream.range(0, REGION_COUNT).toArray();
-    long regionWatts = 200L * state.getFleet().getBatteryCount() / REGION_COUNT;
+  /**
+   * Times what bookings add to the leader's work, with 48 blocks in each region. They have {@code
+   * batteryWatts} for each battery, and may reverse every 4 hours.
+   */
+  private static void measureBookings(DispatchState state, long batteryWatts, boolean reverses) {
+    System.out.println(reverses ? "Blocks that reverse:" : "Blocks that export:");
+    int[] regionIndexes = IntStream.range(0, regionCount).toArray();
+    long regionWatts = batteryWatts * state.getFleet().getBatteryCount() / regionCount;
     var schedule = new Schedule(Schedule.Snapshot.EMPTY);
-    for (int index = 0; index < 48 * REGION_COUNT; index++) {
+    for (int index = 0; index < 48 * regionCount; index++) {
       Profile block =
           Profile.createConstant(
-              60_000 + index / REGION_COUNT * 1_800_000L, 1_800_000, regionWatts);
+              60_000 + index / regionCount * 1_800_000L,
+              1_800_000,
+              reverses && index / regionCount / 8 % 2 == 1 ? -regionWatts * 10 / 9 : regionWatts);
       schedule.insertLevel(
-          new Schedule.Level(index % REGION_COUNT, index + 1L, 0, block, block.getSpan(), 0),
+          new Schedule.Level(index % regionCount, index + 1L, 0, block, block.getSpan(), 0),
           block.getEndMillis(),
           0,
           new ArrayList<>());
     }
-    var planner =
-        new BookingPlanner(
-            state, schedule, new PlannedTransfers(state), _ -> ChargeOverrun.ZERO, 0);
-    Profile urgent = Profile.createConstant(0, 1_800_000, 15 * regionWatts);
+    Profile urgent = Profile.createConstant(0, 1_800_000, 3_000 * regionWatts / batteryWatts);
     measureOperation(
         "bookings at risk, all regions",
-        2_000,
+        100,
         () ->
             Arrays.stream(regionIndexes)
                 .map(
                     index ->
-                        planner
-                            .getProjection()
+                        createPlanner(state, schedule)
+                            .getProjection(index)
                             .findIncreasedDeficits(
-                                index,
                                 schedule.previewInsertion(
                                     Schedule.Level.createCandidate(index, urgent, urgent.getSpan()),
                                     urgent.getEndMillis(),
                                     0))
                             .size())
                 .sum());
-    Profile amendment = Profile.createConstant(60_000, 1_800_000, REGION_COUNT * regionWatts);
+    Profile amendment = Profile.createConstant(60_000, 1_800_000, regionCount * regionWatts);
     measureOperation(
         "fleet-wide booking, parallel",
-        60,
-        () -> (Splitter.Feasible) planner.splitBooking(regionIndexes, amendment, PARALLEL));
+        20,
+        () -> createPlanner(state, schedule).splitBooking(regionIndexes, amendment, PARALLEL));
     measureOperation(
         "future capacity, one direction",
-        60,
+        20,
         () ->
             Arrays.stream(regionIndexes)
                 .mapToLong(
                     index ->
-                        planner.computeCapacityWatts(index, Direction.EXPORT, amendment.getSpan()))
+                        createPlanner(state, schedule)
+                            .computeCapacityWatts(index, Direction.EXPORT, amendment.getSpan()))
                 .sum());
+  }
+
+  private static void measureAvailability(Fleet fleet) {
+    var random = new SplittableRandom(1);
+    measureOperation(
+        "availability of every battery",
+        20,
+        () -> {
+          assignRandomStates(fleet, random);
+          return fleet;
+        });
+  }
+
+  private static Splitter createSplitter(DispatchState state, ParallelLoop loop) {
+    return new Splitter(
+        state, loop, _ -> List.of(), _ -> createPlanner(state, state.getSchedule()));
+  }
+
+  private static BookingPlanner createPlanner(DispatchState state, Schedule schedule) {
+    return new BookingPlanner(state, schedule, _ -> ChargeOverrun.ZERO, 0);
   }
 
   private static <S> void measureSnapshot(
@@ -243,7 +268,7 @@ public final class DispatchStateBenchmark {
         new Enrolment(
             "",
             0,
-            IntStream.range(0, REGION_COUNT).mapToObj(index -> "region-" + index).toList(),
+            IntStream.range(0, regionCount).mapToObj(index -> "region-" + index).toList(),
             0,
             IntStream.range(0, batteryCount)
                 .mapToObj(
@@ -251,12 +276,16 @@ public final class DispatchStateBenchmark {
                       int step = (int) (16_800L * random.nextInt(modelCount) / modelCount);
                       return new Enrolment.Battery(
                           "battery-" + index,
-                          index % REGION_COUNT,
+                          index % regionCount,
                           0,
                           new BatteryRating(3_000 + step / 3, 3_000 + step / 3, 5_000 + step, ""));
                     })
                 .toList()));
-    for (int regionIndex = 0; regionIndex < REGION_COUNT; regionIndex++) {
+    assignRandomStates(fleet, random);
+  }
+
+  private static void assignRandomStates(Fleet fleet, SplittableRandom random) {
+    for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
       byte[] states = new byte[fleet.getRegion(regionIndex).getOffsetCount()];
       for (int i = 0; i < states.length; i++) {
         states[i] =

@@ -119,14 +119,14 @@ class BookedEnergyTest {
     assertEquals(24_500, fetchCapacity(HOUR, 4 * HOUR).getFirst().exportCapacityWatts());
     cluster.requireAccepted(fixture.createBooking("before", 12, 30, 50_000, "south"));
     List<DispatchReply.RegionStatus> regions = fetchCapacity(HOUR, 4 * HOUR);
-    // The booking takes 25 Wh from each battery, and each battery's power is rounded down.
-    assertEquals(24_500 - 25, (double) regions.getFirst().exportCapacityWatts(), 14);
-    assertEquals(6 * (6_975 / 4), regions.getLast().exportCapacityWatts());
+    // The booking takes 25 Wh from each battery.
+    assertEquals(24_500 - 25, regions.getFirst().exportCapacityWatts());
+    assertEquals(6 * 6_975 / 4, regions.getLast().exportCapacityWatts());
   }
 
-  /** A limit of 2 kW leaves 9 Wh of the booking for each of the four batteries that move. */
+  /** A split need not give any of an import to the four batteries that move. */
   @Test
-  void movedBatteriesBringNoImportAboveTheirPowerLimits() {
+  void movedBatteriesBringNoImportOfTheirFormerRegion() {
     moveSouthBatteriesNorth();
     cluster.requireAccepted(fixture.createBooking("before", 12, 30, -40_000, "south"));
     for (int i = 0; i < 10; i++) {
@@ -135,9 +135,7 @@ class BookedEnergyTest {
       cluster.connectInverter("south-" + i, inverter);
     }
     cluster.runForMillis(6_000);
-    assertEquals(
-        14 * ((14 * 7_000 + 4 * 9) / 14 / 2),
-        fetchCapacity(HOUR, 2 * HOUR).getFirst().exportCapacityWatts());
+    assertEquals(14 * 7_000 / 2, fetchCapacity(HOUR, 2 * HOUR).getFirst().exportCapacityWatts());
   }
 
   @Test
@@ -190,13 +188,13 @@ class BookedEnergyTest {
     fixture.fetchStatus("b0");
     assertTrue(fixture.getNowMillis() - startMillis < 8);
     fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
-    // In simulated time: 16 steps of a bisection over 500 spans.
+    // In simulated time: several projections of 500 spans.
     assertTrue(fixture.getNowMillis() - startMillis >= 8);
   }
 
   @Test
   void answersAQueryDuringABatchOfAmendments() {
-    // The blocks book nearly all energy, so each amendment needs a bisection.
+    // The blocks book nearly all energy, so each amendment needs several projections.
     IntFunction<InstructionRequest> createBlock =
         i ->
             fixture.createBooking(

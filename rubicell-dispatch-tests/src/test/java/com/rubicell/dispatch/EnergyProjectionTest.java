@@ -95,9 +95,7 @@ class EnergyProjectionTest {
     IntStream.range(0, 3).forEach(i -> cluster.disconnectBattery("north-" + i));
     cluster.runForMillis(20_000);
     long wattHours = fetchExportWattHours(2 * HOUR);
-    KnownIssue.expectFailure(
-        "the power of batteries that lack free capacity counts for a booked import",
-        () -> assertEquals(expectedWattHours, (double) wattHours, 200.0));
+    assertEquals(expectedWattHours, (double) wattHours, 200.0);
   }
 
   /** The first booking needs every rating, and leaves each of five small batteries 1,500 Wh. */
@@ -108,9 +106,7 @@ class EnergyProjectionTest {
     connectBatteries("north", 5, 10, 15_000);
     fixture.bookNorth("export", HOUR, 7 * HOUR / 2, 30_000);
     long watts = fetchNorthCapacity(7 * HOUR / 2).exportCapacityWatts();
-    KnownIssue.expectFailure(
-        "a later booking is offered the power of small batteries that an earlier one drains",
-        () -> assertTrue(watts <= 5 * 1_000 + 5 * 1_500, "watts=" + watts));
+    assertEquals(5 * 1_000 + 5 * 1_500, watts);
   }
 
   /** The import lifts no empty battery out of its lowest charge level. */
@@ -139,9 +135,7 @@ class EnergyProjectionTest {
     IntStream.range(4, 7).forEach(i -> cluster.disconnectBattery("north-" + i));
     cluster.runForMillis(20_000);
     long wattHours = fetchExportWattHours(2 * HOUR);
-    KnownIssue.expectFailure(
-        "small batteries hide missing power from the projection of their charge level",
-        () -> assertTrue(wattHours <= 0.9 * (12_000 + 4 * 1_300), "wattHours=" + wattHours));
+    assertTrue(wattHours <= 0.9 * (12_000 + 4 * 1_300), "wattHours=" + wattHours);
   }
 
   /** The battery north-0 lacks 30 kWh of its reserve, and can import 1 kWh of the 20 kWh. */
@@ -150,9 +144,7 @@ class EnergyProjectionTest {
   void reserveTakesNoMoreThanItsBatteryCanImport(boolean isExcluded, int expectedWattHours) {
     bookImportBesideMissingReserve(isExcluded, 1_000);
     long wattHours = fetchExportWattHours(2 * HOUR);
-    KnownIssue.expectFailure(
-        "a battery's missing reserve cancels an import that other batteries take",
-        () -> assertEquals(expectedWattHours, (double) wattHours, 200.0));
+    assertEquals(expectedWattHours, (double) wattHours, 200.0);
   }
 
   /** The lowest charge level takes 1 kWh of each of the nine other batteries. */
@@ -160,9 +152,7 @@ class EnergyProjectionTest {
   void excludedReserveTakesNoImportFromBatteriesAtTheLowestLevel() {
     bookImportBesideMissingReserve(/* isExcluded= */ true, 0);
     long wattHours = fetchExportWattHours(2 * HOUR);
-    KnownIssue.expectFailure(
-        "an excluded battery's missing reserve counts for others at the lowest charge level",
-        () -> assertEquals(9_000, (double) wattHours, 200.0));
+    assertEquals(9_000, (double) wattHours, 200.0);
   }
 
   @Test
@@ -194,9 +184,7 @@ class EnergyProjectionTest {
         new DispatchRequest.ChangeBatteries(
             "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-9")));
     long wattHours = fetchExportWattHours(2 * HOUR);
-    KnownIssue.expectFailure(
-        "full batteries hide missing power in a region with a planned move or retirement",
-        () -> assertTrue(wattHours <= 3 * 14_000 + 0.9 * 12_000, "wattHours=" + wattHours));
+    assertTrue(wattHours <= 3 * 14_000 + 0.9 * 12_000, "wattHours=" + wattHours);
   }
 
   @Test

@@ -2,7 +2,6 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.dispatch.schedule.BookingPlanner;
@@ -30,8 +29,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -68,7 +69,6 @@ final class InstructionDecision {
       LeaderLog log,
       DeliveryCoordinator delivery,
       SealCoordinator seals,
-      PlannedTransfers transfers,
       Splitter splitter) {}
 
   InstructionDecision(Context context, Submit submission, Digest requestDigest, long timeMillis) {
@@ -119,8 +119,8 @@ final class InstructionDecision {
                         && -ageMillis <= InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
   }
 
-  long countProjectedLevels() {
-    return BookingPlanner.countProjectedLevels(planners);
+  long countProjectionSteps() {
+    return BookingPlanner.countProjectionSteps(planners);
   }
 
   private DispatchEntry decideRegions(InstructionRequest request) {
@@ -216,8 +216,7 @@ final class InstructionDecision {
     Splitter.Result result =
         isBooking
             ? createPlanner()
-                .splitBooking(
-                    regionIndexes, profile, context.splitter().selectLoop(regionIndexes, profile))
+                .splitBooking(regionIndexes, profile, context.splitter().getParallelLoop())
             : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
       return createCapacityRefusal(infeasible, regionIndexes, isBooking);
@@ -305,21 +304,23 @@ final class InstructionDecision {
   }
 
   private List<EnergyDeficit> findBookingsAtRisk(Instruction instruction) {
-    List<EnergyDeficit> atRisk = new ArrayList<>();
+    Map<Integer, List<Level>> newLevels = new TreeMap<>();
     Span span = instruction.getSpan();
     for (RegionSplit split : instruction.regions()) {
       if (schedule.hasBookingAfter(split.regionIndex(), span.endMillis(), timeMillis)) {
         Level level =
             Level.createCandidate(split.regionIndex(), Profile.ofRegion(instruction, split), span);
-        atRisk.addAll(
-            createPlanner()
-                .getProjection()
-                .findIncreasedDeficits(
-                    split.regionIndex(),
-                    schedule.previewInsertion(level, span.endMillis(), timeMillis)));
+        newLevels.put(
+            split.regionIndex(), schedule.previewInsertion(level, span.endMillis(), timeMillis));
       }
     }
-    return atRisk;
+    return findBookingsAtRisk(newLevels, /* isUrgent= */ span.startMillis() <= timeMillis);
+  }
+
+  private List<EnergyDeficit> findBookingsAtRisk(
+      Map<Integer, List<Level>> newLevels, boolean isUrgent) {
+    return createPlanner()
+        .findBookingsAtRisk(newLevels, isUrgent, context.splitter().getParallelLoop());
   }
 
   private DispatchEntry decideCancellation(CancellationRequest request) {
@@ -335,7 +336,7 @@ final class InstructionDecision {
           "cancel names '" + request.targetId() + "', but no retained outcome has that id");
     }
     List<RegionSplit> stops = new ArrayList<>();
-    List<EnergyDeficit> atRisk = new ArrayList<>();
+    Map<Integer, List<Level>> newLevels = new TreeMap<>();
     for (int regionIndex : context.appended().listRegionIndexes(targetIndex)) {
       if (mayFollow(regionIndex, targetIndex)) {
         stops.add(
@@ -349,10 +350,10 @@ final class InstructionDecision {
             schedule.getLevels(regionIndex).stream()
                 .filter(level -> level.instructionIndex() != targetIndex)
                 .toList();
-        atRisk.addAll(
-            createPlanner().getProjection().findIncreasedDeficits(regionIndex, remainingLevels));
+        newLevels.put(regionIndex, remainingLevels);
       }
     }
+    List<EnergyDeficit> atRisk = findBookingsAtRisk(newLevels, /* isUrgent= */ true);
     return new Cancellation(
         request.instructionId(),
         submission.caller(),
@@ -383,12 +384,7 @@ final class InstructionDecision {
 
   private BookingPlanner createPlanner() {
     planners.add(
-        new BookingPlanner(
-            state,
-            schedule,
-            context.transfers(),
-            context.delivery()::sumChargeOverrun,
-            timeMillis));
+        new BookingPlanner(state, schedule, context.delivery()::sumChargeOverrun, timeMillis));
     return planners.getLast();
   }
 

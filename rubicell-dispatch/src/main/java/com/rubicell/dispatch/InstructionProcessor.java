@@ -1,7 +1,6 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
-import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
@@ -74,15 +73,13 @@ public final class InstructionProcessor {
       MarketLeader market,
       DeliveryCoordinator delivery,
       SealCoordinator seals,
-      PlannedTransfers transfers,
       Splitter splitter) {
     this.log = log;
     this.state = state;
     this.delivery = delivery;
     appended = new AppendedDecisions(log, state);
     context =
-        new InstructionDecision.Context(
-            state, market, appended, log, delivery, seals, transfers, splitter);
+        new InstructionDecision.Context(state, market, appended, log, delivery, seals, splitter);
   }
 
   /** Returns the schedule as of the last appended entry. */
@@ -134,7 +131,7 @@ public final class InstructionProcessor {
               .findInstruction()
               .map(InstructionProcessor::countSetpoints)
               .orElse(state.getFleet().getBatteryCount() / 4L);
-      cost = new Cost(setpointCount, decision.countProjectedLevels());
+      cost = new Cost(setpointCount, decision.countProjectionSteps());
     }
     log.awaitApplied(
         index,

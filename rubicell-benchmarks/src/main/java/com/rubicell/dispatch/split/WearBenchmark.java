@@ -1,7 +1,9 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.loadtest.workload.NamedWorkload;
@@ -40,7 +42,13 @@ public final class WearBenchmark {
 
   private final DispatchState state =
       new DispatchState(new ClusterSettings("benchmark", 1, 5, 1, 3, 1800, 60, 60, 0, 250, 15, 60));
-  private final Splitter splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
+  private final Splitter splitter =
+      new Splitter(
+          state,
+          ParallelLoop.SEQUENTIAL,
+          _ -> List.of(),
+          timeMillis ->
+              new BookingPlanner(state, state.getSchedule(), _ -> ChargeOverrun.ZERO, timeMillis));
   private final List<FleetRow> fleet =
       NamedWorkload.STRESS
           .generateWorkload(NamedWorkload.STRESS.createOptions(2 * BATTERY_COUNT, 60, 5, 1))

@@ -10,7 +10,6 @@ import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -57,8 +56,7 @@ class SplitterTest {
               0,
               offsetsMillis,
               random.longs(offsetsMillis.length, -20L * maxRating, 20L * maxRating).toArray());
-      if (new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of())
-              .splitInstruction(new int[] {0, 1, 2}, profile)
+      if (createSplitter(state).splitInstruction(new int[] {0, 1, 2}, profile)
           instanceof Splitter.Feasible(List<RegionSplit> splits)) {
         feasibleCount++;
         assertValidSplit(fleet, profile, splits, assumesResplit, "seed " + seed);
@@ -109,7 +107,8 @@ class SplitterTest {
                 IntStream.range(0, learnedLimitCount)
                     .mapToObj(
                         _ -> new LearnedLimit(random.nextInt(40), random.nextInt(-5_000, 5_000)))
-                    .toList());
+                    .toList(),
+            _ -> createPlanner(state));
     long timeMillis = 0;
     for (int round = 0; round < 500; round++) {
       if (random.nextInt(4) == 0) {
@@ -147,7 +146,7 @@ class SplitterTest {
     for (int seed = 0; seed < 300; seed++) {
       var random = new SplittableRandom(seed);
       DispatchState state = createFleet(random, 10_000);
-      var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
+      var splitter = createSplitter(state);
       int[] offsetsMillis = {0, 60_000, random.nextInt(7_200_000, 36_000_000)};
       long importWatts = -random.nextInt(1_000, 4_000);
       // The bisection ends at the largest peak that is accepted.
@@ -175,10 +174,8 @@ class SplitterTest {
       var random = new SplittableRandom(seed);
       int maxRating = new int[] {10_000, 10_000, 20, BatteryRating.MAX_VALUE}[seed % 4];
       DispatchState state = createFleet(random, maxRating);
-      var splitter = new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of());
-      var planner =
-          new BookingPlanner(
-              state, state.getSchedule(), new PlannedTransfers(state), _ -> ChargeOverrun.ZERO, 0);
+      var splitter = createSplitter(state);
+      var planner = createPlanner(state);
       int[] offsetsMillis = new int[random.nextInt(2, 6)];
       for (int point = 1; point < offsetsMillis.length; point++) {
         offsetsMillis[point] =
@@ -282,10 +279,17 @@ class SplitterTest {
     assertArrayEquals(profile.watts(), totalWatts, context);
   }
 
+  private static Splitter createSplitter(DispatchState state) {
+    return new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of(), _ -> createPlanner(state));
+  }
+
+  private static BookingPlanner createPlanner(DispatchState state) {
+    return new BookingPlanner(state, state.getSchedule(), _ -> ChargeOverrun.ZERO, 0);
+  }
+
   private static List<RegionSplit> splitFeasible(DispatchState state, Profile profile) {
     return ((Splitter.Feasible)
-            new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of())
-                .splitInstruction(new int[] {0, 1, 2}, profile))
+            createSplitter(state).splitInstruction(new int[] {0, 1, 2}, profile))
         .regions();
   }
 

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -246,8 +247,18 @@ public final class Fleet {
             retirement.effectivePeriod(), retirement.batteryIndexes(), regionIndexes));
   }
 
-  List<PlannedChange> listPlannedChanges() {
-    return List.copyOf(plannedChanges);
+  /** Returns the period at whose start every planned change is in effect, if there is one. */
+  public OptionalLong findTransferPeriod() {
+    return plannedChanges.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(plannedChanges.getLast().effectivePeriod());
+  }
+
+  /** Returns the other regions from which batteries may be planned to move to a region. */
+  public int[] listSourceIndexes(int regionIndex) {
+    return IntStream.range(0, getRegion(regionIndex).hasPlannedTransfer() ? regions.size() : 0)
+        .filter(index -> index != regionIndex && getRegion(index).hasPlannedTransfer())
+        .toArray();
   }
 
   /** Returns the first period of the battery's retirement, which must be journaled. */
@@ -335,7 +346,11 @@ public final class Fleet {
   private void planChange(PlannedChange change) {
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];
-      setBattery(index, getBattery(index).withPlannedRegion(change.regionIndexes()[i]));
+      Battery battery = getBattery(index).withPlannedRegion(change.regionIndexes()[i]);
+      setBattery(index, battery);
+      if (!battery.retired()) {
+        getRegion(battery.regionIndex()).setRating(battery, getReserveWattHours(index));
+      }
     }
     plannedChanges.add(change);
   }

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.UsableEnergy;
-import com.rubicell.dispatch.schedule.PowerProjection;
 import com.rubicell.dispatch.split.BatteryClasses;
 import com.rubicell.dispatch.split.Capacity;
 import com.rubicell.dispatch.split.Direction;
@@ -10,10 +8,12 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The columns of one region that a split reads, by region offset. An offset is never reused. */
@@ -93,13 +93,18 @@ public final class Region {
       lastMoveIndex = Math.max(lastMoveIndex, battery.moveIndex());
     }
     excludedOffsets.set(offset, battery.excluded());
+    setRating(battery, reserveWattHours);
+    changeCount++;
+  }
+
+  /** Writes the rating, reserve and planned region of a battery that has its offset. */
+  void setRating(Battery battery, int reserveWattHours) {
+    int offset = battery.regionOffset();
     if (battery.excluded()) {
       classes.removeFromService(offset);
     } else {
-      classes.setRating(
-          offset, battery.rating().deductReserve(reserveWattHours), states[offset], limits[offset]);
+      classes.setRating(battery, reserveWattHours, states[offset], limits[offset]);
     }
-    changeCount++;
   }
 
   /** Returns whether a journaled change will make a battery leave or join the region. */
@@ -130,27 +135,23 @@ public final class Region {
     changeCount++;
   }
 
-  /** Returns the battery's power limit, or 0 if it has no capacity. */
-  public int getLimitWatts(int offset, Direction direction) {
-    return classes.getLimitWatts(offset, direction);
-  }
-
   /** Returns the energy that the battery can move, or 0 if it has no capacity. */
   public long getUsableJoules(int offset, Direction direction) {
     return classes.getUsableJoules(offset, direction);
   }
 
-  public long sumProjectedWatts(PowerProjection projection) {
-    return classes.sumProjectedWatts(projection);
+  /** See {@link BatteryClasses#listRows}. */
+  public List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
+    return classes.listRows(destinationFilter);
   }
 
-  public UsableEnergy getStorage(int offset) {
-    return classes.getStorage(offset);
+  public EnergyHistogram getHistogram() {
+    return classes.getHistogram();
   }
 
-  /** Returns the sum of {@link #getStorage} over all offsets, in constant time. */
-  public UsableEnergy sumStorage() {
-    return classes.sumStorage();
+  /** See {@link BatteryClasses#listLimitWatts}. */
+  public long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
+    return classes.listLimitWatts(direction, destinationFilter);
   }
 
   /** Returns the battery's rated energy, or 0 if it has no capacity. */
@@ -255,13 +256,6 @@ public final class Region {
               : 0;
     }
     return watts;
-  }
-
-  /** Sums the power limits of the batteries at {@code offsets} that are in service. */
-  public long sumLimitWatts(BitSet offsets, Direction direction) {
-    var offsetsInService = (BitSet) offsets.clone();
-    streamOffsetsOutOfService().forEach(offsetsInService::clear);
-    return offsetsInService.stream().mapToLong(offset -> getLimitWatts(offset, direction)).sum();
   }
 
   public int countExcluded() {

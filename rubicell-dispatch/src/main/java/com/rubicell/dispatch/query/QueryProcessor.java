@@ -6,7 +6,6 @@ import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.fleet.Battery;
-import com.rubicell.dispatch.fleet.PlannedTransfers;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.request.DispatchEvent;
@@ -40,7 +39,10 @@ public final class QueryProcessor {
   private static final long PAUSE_NANOS_PER_ROW = 20_000;
   private static final long PAUSE_NANOS_PER_BATTERY = 80;
   private static final long PAUSE_NANOS_PER_PROJECTED_BATTERY = 400;
-  private static final long PAUSE_NANOS_PER_PROJECTED_LEVEL = 1_200;
+  private static final long PAUSE_NANOS_PER_PROJECTION_STEP = 1_200;
+
+  /** A query for a booking's capacity goes on in a later task once it has taken about 2 ms. */
+  private static final long MAX_PROJECTION_STEPS_PER_TASK = 30_000;
 
   /** A page ends with the event that brings it to this many rows, or to {@link #MAX_PAGE_BYTES}. */
   private static final int MAX_PAGE_ROW_COUNT = 20_000;
@@ -52,7 +54,6 @@ public final class QueryProcessor {
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
-  private final PlannedTransfers transfers;
 
   private final PacedQueue generalQueries = new PacedQueue();
 
@@ -82,20 +83,48 @@ public final class QueryProcessor {
           log.getTimeMillis(),
           (query, responders) -> {
             isPausing = true;
-            long pauseNanos = answerQuery(query, responders);
-            log.schedule(pauseNanos, this::answerNextQuery);
-            return pauseNanos;
+            return query instanceof DispatchRequest.GetFleet fleetQuery && this == capacityQueries
+                ? continueCapacityQuery(fleetQuery, responders, new ArrayList<>())
+                : answerQuery(query, createReply(query), responders);
           });
+    }
+
+    /** Adds the next regions to {@code regions}. The pauses between its tasks are shorter. */
+    private long continueCapacityQuery(
+        DispatchRequest.GetFleet query,
+        List<Consumer<DispatchReply>> responders,
+        List<RegionStatus> regions) {
+      List<RegionTelemetry> telemetry = delivery.getRegionTelemetry();
+      while (regions.size() < telemetry.size()) {
+        long stepCount = BookingPlanner.countProjectionSteps(planners);
+        if (stepCount >= MAX_PROJECTION_STEPS_PER_TASK) {
+          planners.clear();
+          long pauseNanos = stepCount * PAUSE_NANOS_PER_PROJECTION_STEP;
+          log.schedule(pauseNanos / 4, () -> continueCapacityQuery(query, responders, regions));
+          return pauseNanos;
+        }
+        regions.add(describeRegion(telemetry.get(regions.size()), query, log.getTimeMillis()));
+      }
+      return answerQuery(query, createFleetStatus(regions), responders);
+    }
+
+    /** Returns the length of the pause that follows. */
+    private long answerQuery(
+        DispatchRequest.Query query,
+        DispatchReply reply,
+        List<Consumer<DispatchReply>> responders) {
+      awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
+      long pauseNanos =
+          computePauseNanos(query, reply)
+              + BookingPlanner.countProjectionSteps(planners) * PAUSE_NANOS_PER_PROJECTION_STEP;
+      planners.clear();
+      log.schedule(pauseNanos, this::answerNextQuery);
+      return pauseNanos;
     }
   }
 
   public QueryProcessor(
-      LeaderLog log,
-      DispatchState state,
-      DeliveryCoordinator delivery,
-      SealCoordinator seals,
-      PlannedTransfers transfers) {
-    this.transfers = transfers;
+      LeaderLog log, DispatchState state, DeliveryCoordinator delivery, SealCoordinator seals) {
     this.log = log;
     this.state = state;
     this.delivery = delivery;
@@ -117,17 +146,6 @@ public final class QueryProcessor {
             queue.addWaiter(
                 caller,
                 new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler)));
-  }
-
-  /** Returns the length of the pause that follows. */
-  private long answerQuery(DispatchRequest.Query query, List<Consumer<DispatchReply>> responders) {
-    DispatchReply reply = createReply(query);
-    awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
-    long pauseNanos =
-        computePauseNanos(query, reply)
-            + BookingPlanner.countProjectedLevels(planners) * PAUSE_NANOS_PER_PROJECTED_LEVEL;
-    planners.clear();
-    return pauseNanos;
   }
 
   /** A reply that says "accepted" is an acknowledgement, so it waits for the same barrier. */
@@ -300,15 +318,19 @@ public final class QueryProcessor {
   }
 
   public DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
-    long timeMillis = log.getTimeMillis();
+    return createFleetStatus(
+        delivery.getRegionTelemetry().stream()
+            .map(telemetry -> describeRegion(telemetry, query, log.getTimeMillis()))
+            .toList());
+  }
+
+  private DispatchReply.FleetStatus createFleetStatus(List<RegionStatus> regions) {
     return new DispatchReply.FleetStatus(
         log.getAppliedIndex(),
-        timeMillis,
+        log.getTimeMillis(),
         state.getShardCount(),
         seals.getLastSealNumber(),
-        delivery.getRegionTelemetry().stream()
-            .map(telemetry -> describeRegion(telemetry, query, timeMillis))
-            .toList());
+        regions);
   }
 
   private RegionStatus describeRegion(
@@ -371,7 +393,7 @@ public final class QueryProcessor {
     if (regionIndex >= 0) {
       List<Schedule.Level> levels = state.getSchedule().getLevels(regionIndex);
       long[] missingWattHours =
-          createPlanner(timeMillis).getProjection().computeMissingWattHours(regionIndex, levels);
+          createPlanner(timeMillis).getProjection(regionIndex).computeMissingWattHours();
       for (int i = Schedule.findPosition(levels, timeMillis); i < levels.size(); i++) {
         Schedule.Level level = levels.get(i);
 
@@ -394,8 +416,7 @@ public final class QueryProcessor {
 
   private BookingPlanner createPlanner(long timeMillis) {
     planners.add(
-        new BookingPlanner(
-            state, state.getSchedule(), transfers, delivery::sumChargeOverrun, timeMillis));
+        new BookingPlanner(state, state.getSchedule(), delivery::sumChargeOverrun, timeMillis));
     return planners.getLast();
   }
 

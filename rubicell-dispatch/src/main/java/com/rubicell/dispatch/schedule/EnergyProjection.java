@@ -1,288 +1,342 @@
 package com.rubicell.dispatch.schedule;
 
-import com.rubicell.dispatch.UsableEnergy;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.EnergyHistogram;
+import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
 import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.dispatch.fleet.PlannedTransfers;
+import com.rubicell.dispatch.fleet.Flow;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.SplitOrder;
+import com.rubicell.dispatch.fleet.UsableEnergy;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.split.Direction;
 import com.rubicell.dispatch.split.Proportions;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the usable energy of regions through their levels, from the state at one journal time. It
- * reads only sums over regions, so its cost does not depend on the number of batteries.
+ * Steps one region's {@link EnergyHistogram} through its levels, from the state at one journal
+ * time. Its cost does not depend on the number of batteries. See journal/booked-energy.md.
  */
 public final class EnergyProjection {
-  /** The share of imported energy that cannot be exported again: 90% round-trip efficiency. */
-  private static final long LOSS_PERCENT = 10;
-
   private static final long JOULES_PER_WATT_HOUR = 3600;
 
-  private final Fleet fleet;
   private final Schedule schedule;
-  private final PlannedTransfers transfers;
-  private final IntFunction<ChargeOverrun> overrunSource;
+  private final int regionIndex;
   private final long timeMillis;
-  private final Map<Integer, long[]> scheduledMissingByRegion = new TreeMap<>();
-  private long projectedLevelCount;
+  private final long transferMillis;
 
-  /** A region's energy at one time of a projection. */
-  private static final class Balance {
-    private final UsableEnergy present;
-    private UsableEnergy storage;
+  /** Its rows are the batteries that will leave, those that stay, and those that will arrive. */
+  private final UsableEnergy presentEnergy;
 
-    /**
-     * Losses are deducted at the next export, so that they never make capacity free for an import.
-     */
-    private long pendingLossJoules;
+  private final int departingEnd;
+  private final int stayingEnd;
+  private final int arrivingEnd;
+  private @Nullable Outcome scheduledOutcome;
+  private long stepCount;
+  private int maxOrderCount = SplitOrder.values().length;
 
-    // The energy moved so far, after losses, which is assumed to go to the thresholds of the
-    // storage first.
-    private long importedJoules;
-    private long exportedJoules;
-
-    // What levels have above the power limits. It stays booked, because a limit may end, but the
-    // other direction must not rely on it.
-    private long excessImportJoules;
-    private long excessExportJoules;
-
-    Balance(UsableEnergy present) {
-      this.present = present;
-      storage = present;
+  /**
+   * What each level lacks if the splits follow {@code order}.
+   *
+   * @param missingJoules the energy that it will not move
+   * @param unreservedJoules the part of that which it would also lack without power limits
+   */
+  private record Outcome(SplitOrder order, long[] missingJoules, long[] unreservedJoules) {
+    long sumMissingJoules() {
+      return Arrays.stream(missingJoules).sum();
     }
 
-    /** Follows a ramp in one direction, and returns the energy that does not fit. */
-    long followRamp(long firstWatts, long lastWatts, long durationMillis) {
-      int sign = Long.signum(firstWatts + lastWatts);
-      long limitWatts = sign > 0 ? storage.exportLimitWatts() : storage.importLimitWatts();
-      long lowWatts = Math.min(sign * firstWatts, sign * lastWatts);
-      long highWatts = Math.max(sign * firstWatts, sign * lastWatts);
-      long excessJoules = 0;
-      if (lowWatts >= limitWatts) {
-        excessJoules =
-            Proportions.scaleValue(lowWatts + highWatts - 2 * limitWatts, durationMillis, 2000);
-      } else if (highWatts > limitWatts) {
-        long excessMillis =
-            Proportions.scaleValue(durationMillis, highWatts - limitWatts, highWatts - lowWatts);
-        excessJoules = Proportions.scaleValue(highWatts - limitWatts, excessMillis, 2000);
+    long computeIncrease(Outcome allowed, int index) {
+      return Math.max(
+          0,
+          Math.max(
+              missingJoules[index] - allowed.missingJoules[index],
+              unreservedJoules[index] - allowed.unreservedJoules[index]));
+    }
+
+    long sumIncrease(Outcome allowed) {
+      long sum = 0;
+      for (int i = 0; i < missingJoules.length; i++) {
+        sum += computeIncrease(allowed, i);
       }
-      long joules = Proportions.scaleValue(lowWatts + highWatts, durationMillis, 2000);
-      return moveEnergy(sign * joules, joules - excessJoules);
-    }
-
-    /**
-     * Moves as much of {@code joules} as fits, where export is positive, and returns the rest. The
-     * power limits allow a magnitude of {@code maxJoules}.
-     */
-    private long moveEnergy(long joules, long maxJoules) {
-      if (joules > 0) {
-        deductLosses();
-      }
-      long movedJoules =
-          -deductThreshold(joules > 0 ? Direction.EXPORT : Direction.IMPORT).limitChange(-joules);
-      storage = storage.addStored(-movedJoules);
-      long excessJoules = Math.max(0, Math.abs(movedJoules) - maxJoules);
-      if (movedJoules > 0) {
-        exportedJoules += movedJoules - excessJoules;
-        excessExportJoules += excessJoules;
-      } else {
-        long lossJoules = -movedJoules * LOSS_PERCENT / 100;
-        long storedExcessJoules = excessJoules - excessJoules * LOSS_PERCENT / 100;
-        importedJoules += Math.max(0, -movedJoules - lossJoules - storedExcessJoules);
-        excessImportJoules += storedExcessJoules;
-        pendingLossJoules += lossJoules;
-      }
-      return Math.abs(joules - movedJoules);
-    }
-
-    /**
-     * Returns the storage without the energy that only took batteries out of their last level, or
-     * that exceeded their power limits.
-     */
-    UsableEnergy deductThreshold(Direction direction) {
-      return storage.addStored(
-          storage.limitChange(
-              direction == Direction.EXPORT
-                  ? -Math.min(importedJoules, storage.exportThresholdJoules()) - excessImportJoules
-                  : Math.min(exportedJoules, storage.importThresholdJoules())
-                      + excessExportJoules));
-    }
-
-    /** Adds batteries, given by their present storage, that follow {@code source} until now. */
-    void addArrival(UsableEnergy arrival, Balance source) {
-      UsableEnergy projected = source.projectPart(arrival, 0);
-      storage = storage.add(projected);
-      excessImportJoules +=
-          projected.storedJoules()
-              - source.projectPart(arrival, -source.excessImportJoules).storedJoules();
-      excessExportJoules +=
-          projected.freeJoules()
-              - source.projectPart(arrival, source.excessExportJoules).freeJoules();
-      importedJoules += Math.min(source.importedJoules, arrival.exportThresholdJoules());
-      exportedJoules += Math.min(source.exportedJoules, arrival.importThresholdJoules());
-    }
-
-    /** Projects a part of {@code present}, as if the region had {@code addedJoules} more. */
-    private UsableEnergy projectPart(UsableEnergy part, long addedJoules) {
-      return present.computeShiftTo(storage.addStored(addedJoules)).applyTo(part);
-    }
-
-    void deductLosses() {
-      storage = storage.addStored(-Math.min(pendingLossJoules, storage.storedJoules()));
-      pendingLossJoules = 0;
+      return sum;
     }
   }
 
-  /** {@code transfers} must be up to date. */
-  EnergyProjection(
+  /** A segment of a profile, with its power multiplied by {@code sign}. */
+  private record Ramp(int sign, long firstWatts, long lastWatts, long millis) {
+    long getPeakWatts() {
+      return Math.max(firstWatts, lastWatts);
+    }
+
+    long computeJoulesAbove(long watts) {
+      long high = getPeakWatts() - watts;
+      long low = Math.min(firstWatts, lastWatts) - watts;
+      return high <= 0
+          ? 0
+          : low >= 0
+              ? Proportions.scaleValue(high + low, millis, 2000)
+              : Proportions.scaleValue(
+                  high, Proportions.scaleValue(millis, high, high - low), 2000);
+    }
+  }
+
+  /** {@code transferMillis} is when the planned moves and retirements take effect. */
+  public EnergyProjection(
       Fleet fleet,
       Schedule schedule,
-      PlannedTransfers transfers,
-      IntFunction<ChargeOverrun> overrunSource,
+      int regionIndex,
+      ChargeOverrun overrun,
+      long transferMillis,
       long timeMillis) {
-    this.fleet = fleet;
     this.schedule = schedule;
-    this.transfers = transfers;
-    this.overrunSource = overrunSource;
+    this.regionIndex = regionIndex;
+    this.transferMillis = transferMillis;
     this.timeMillis = timeMillis;
-  }
-
-  long getProjectedLevelCount() {
-    return projectedLevelCount;
-  }
-
-  /** Returns the energy that each of the region's {@code levels} would lack. */
-  public long[] computeMissingWattHours(int regionIndex, List<Level> levels) {
-    long[] missingJoules = new long[levels.size()];
-    projectBalance(regionIndex, levels, Span.INFINITE_MILLIS - 1, missingJoules);
-    long[] missingWattHours = new long[levels.size()];
-    for (int i = 0; i < missingWattHours.length; i++) {
-      missingWattHours[i] = Math.ceilDiv(missingJoules[i], JOULES_PER_WATT_HOUR);
+    Region region = fleet.getRegion(regionIndex);
+    List<Row> rows = region.listRows(destination -> destination != regionIndex);
+    departingEnd = rows.size();
+    rows.addAll(region.listRows(destination -> destination == regionIndex));
+    stayingEnd = rows.size();
+    Map<Integer, Flow.Rows> rowsBySource = new TreeMap<>();
+    for (int sourceIndex : fleet.listSourceIndexes(regionIndex)) {
+      int firstRow = rows.size();
+      rows.addAll(fleet.getRegion(sourceIndex).listRows(i -> i == regionIndex));
+      rowsBySource.put(sourceIndex, new Flow.Rows(firstRow, rows.size()));
     }
-    return missingWattHours;
+    arrivingEnd = rows.size();
+    presentEnergy = UsableEnergy.createFromRows(rows, overrun);
+    rowsBySource.forEach(
+        (sourceIndex, sourceRows) ->
+            deductAnySplit(presentEnergy, sourceIndex, transferMillis, sourceRows));
+  }
+
+  /** Returns the work so far, in steps of about 60 ns. */
+  public long getStepCount() {
+    return stepCount;
+  }
+
+  /** Quarters the greatest cost. A schedule that reverses may then seem to lack more energy. */
+  void limitToFirstOrder() {
+    maxOrderCount = 1;
+  }
+
+  /** Returns the energy that each of the region's scheduled levels lacks. */
+  public long[] computeMissingWattHours() {
+    return Arrays.stream(getScheduledOutcome().missingJoules())
+        .map(joules -> Math.ceilDiv(joules, JOULES_PER_WATT_HOUR))
+        .toArray();
   }
 
   /**
    * Returns the scheduled bookings that would lack more energy if the region had {@code newLevels},
    * with what each would then lack.
    */
-  public List<EnergyDeficit> findIncreasedDeficits(int regionIndex, List<Level> newLevels) {
-    long[] newMissing = computeMissingWattHours(regionIndex, newLevels);
-    List<Level> oldLevels = schedule.getLevels(regionIndex);
-    long[] oldMissing = null;
+  public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels) {
+    Outcome outcome = findBestOutcome(newLevels, Outcome::sumMissingJoules);
     List<EnergyDeficit> deficits = new ArrayList<>();
-    for (int i = 0; i < newMissing.length; i++) {
-      Level level = newLevels.get(i);
-      if (newMissing[i] > 0 && level.span().startMillis() > timeMillis) {
-        if (oldMissing == null) {
-          oldMissing =
-              scheduledMissingByRegion.computeIfAbsent(
-                  regionIndex, _ -> computeMissingWattHours(regionIndex, oldLevels));
-        }
-        int oldPosition = Schedule.findPosition(oldLevels, level.span().startMillis());
-        if (oldPosition < oldLevels.size()
-            && oldLevels.get(oldPosition).instructionIndex() == level.instructionIndex()
-            && newMissing[i] > oldMissing[oldPosition]) {
-          deficits.add(new EnergyDeficit(level.instructionIndex(), regionIndex, newMissing[i]));
+    if (outcome.sumMissingJoules() > 0) {
+      Outcome allowed = mapScheduledOutcome(newLevels);
+      for (int i = 0; i < newLevels.size(); i++) {
+        Level level = newLevels.get(i);
+        if (outcome.computeIncrease(allowed, i) > 0
+            && level.span().startMillis() > timeMillis
+            && !level.isCandidate()) {
+          deficits.add(
+              new EnergyDeficit(
+                  level.instructionIndex(),
+                  regionIndex,
+                  Math.ceilDiv(outcome.missingJoules()[i], JOULES_PER_WATT_HOUR)));
         }
       }
     }
     return deficits;
   }
 
-  /** Returns the region's storage at {@code untilMillis}, for a flow in {@code direction}. */
-  UsableEnergy projectStorage(int regionIndex, long untilMillis, Direction direction) {
-    return projectSchedule(regionIndex, untilMillis, direction).deductThreshold(direction);
+  /**
+   * Returns the greatest power that a new level can hold for {@code fullPowerMillis} of {@code
+   * span}, without taking energy from another. It cuts older ones until {@code cutEndMillis}.
+   */
+  public long computeCapacityWatts(
+      Direction direction, Span span, int fullPowerMillis, long cutEndMillis) {
+    long watts = presentEnergy.sumLimitWatts(direction, selectRows(span));
+    for (int iteration = 0; watts > 0; iteration++) {
+      Profile profile =
+          Profile.createConstant(span.startMillis(), fullPowerMillis, direction.getSign() * watts);
+      List<Level> levels =
+          schedule.previewInsertion(
+              Level.createCandidate(regionIndex, profile, span), cutEndMillis, timeMillis);
+      Outcome allowed = mapScheduledOutcome(levels);
+      long excessJoules =
+          findBestOutcome(levels, outcome -> outcome.sumIncrease(allowed)).sumIncrease(allowed);
+      if (excessJoules == 0) {
+        return watts;
+      }
+      // Newton's method. In one direction, each joule less removes a joule of the excess, so one
+      // step is exact. Otherwise it may remove less, and growing steps bound the iterations.
+      long stepWatts = Proportions.scaleUp(excessJoules, 1000, fullPowerMillis);
+      watts -= Math.min(watts, stepWatts) << Math.max(0, iteration - 2);
+    }
+    return 0;
   }
 
-  private Balance projectSchedule(int regionIndex, long untilMillis, Direction direction) {
+  /**
+   * Returns the order that the splits must follow now, or nothing if every level is delivered after
+   * any split of the next {@code millis}.
+   */
+  public Optional<SplitOrder> findRequiredOrder(long millis) {
+    Outcome best = getScheduledOutcome();
     List<Level> levels = schedule.getLevels(regionIndex);
-    Balance balance = projectBalance(regionIndex, levels, untilMillis, new long[levels.size()]);
-    if (direction == Direction.EXPORT) {
-      balance.deductLosses();
-    }
-    return balance;
+    UsableEnergy energy = presentEnergy.createCopy();
+    deductAnySplit(energy, regionIndex, timeMillis + millis, new Flow.Rows(0, stayingEnd));
+    return followFlows(energy, levels, listFlows(levels), best.order()).sumMissingJoules() > 0
+        ? Optional.of(best.order())
+        : Optional.empty();
   }
 
-  private Balance projectBalance(
-      int regionIndex, List<Level> levels, long untilMillis, long[] missingJoules) {
-    projectedLevelCount += levels.size();
-    UsableEnergy present = fleet.getRegion(regionIndex).sumStorage();
-    ChargeOverrun overrun = overrunSource.apply(regionIndex);
-    var balance =
-        new Balance(
-            present.raiseThresholds(
-                overrun.belowReserveWattHours() * JOULES_PER_WATT_HOUR,
-                overrun.aboveCapacityWattHours() * JOULES_PER_WATT_HOUR));
-    long transferMillis = Math.max(timeMillis, transfers.getEffectiveMillis());
-    followLevels(balance, levels, timeMillis, Math.min(untilMillis, transferMillis), missingJoules);
-    if (transferMillis <= untilMillis) {
-      UsableEnergy.ChargeShift shift = present.computeShiftTo(balance.storage);
-      for (PlannedTransfers.Transfer departure : transfers.listDepartures(regionIndex)) {
-        balance.storage = balance.storage.subtract(shift.applyTo(departure.getStorage()));
+  /** Deducts the most that the levels of a region can take from each of {@code rows}. */
+  private void deductAnySplit(
+      UsableEnergy energy, int sourceIndex, long untilMillis, Flow.Rows rows) {
+    List<Flow> flows = new ArrayList<>();
+    for (Level level : schedule.getLevels(sourceIndex)) {
+      if (rows.end() == rows.first() || level.span().startMillis() >= untilMillis) {
+        break;
       }
-      // An arrival gets no setpoint of a span that started before its move.
-      int position = Schedule.findPosition(levels, transferMillis);
-      long arrivalMillis =
-          position < levels.size()
-                  && levels.get(position).span().startMillis() < transfers.getEffectiveMillis()
-              ? Math.min(untilMillis, levels.get(position).span().endMillis())
-              : transferMillis;
-      followLevels(balance, levels, transferMillis, arrivalMillis, missingJoules);
-      for (PlannedTransfers.Transfer arrival : transfers.listArrivals(regionIndex)) {
-        balance.addArrival(
-            arrival.getStorage(),
-            projectSchedule(arrival.getSourceIndex(), transferMillis - 1, Direction.EXPORT));
+      addFlows(level, 0, untilMillis, rows, flows);
+    }
+    flows.forEach(energy::deductWorstCase);
+  }
+
+  private Outcome getScheduledOutcome() {
+    if (scheduledOutcome == null) {
+      scheduledOutcome =
+          findBestOutcome(schedule.getLevels(regionIndex), Outcome::sumMissingJoules);
+    }
+    return scheduledOutcome;
+  }
+
+  /** Returns what each of {@code newLevels} lacks in the schedule, or 0 if it is not there. */
+  private Outcome mapScheduledOutcome(List<Level> newLevels) {
+    Outcome old = getScheduledOutcome();
+    List<Level> oldLevels = schedule.getLevels(regionIndex);
+    var mapped = new Outcome(old.order(), new long[newLevels.size()], new long[newLevels.size()]);
+    for (int i = 0; i < newLevels.size(); i++) {
+      int oldIndex = Schedule.findPosition(oldLevels, newLevels.get(i).span().startMillis());
+      if (oldIndex < oldLevels.size()
+          && oldLevels.get(oldIndex).instructionIndex() == newLevels.get(i).instructionIndex()) {
+        mapped.missingJoules()[i] = old.missingJoules()[oldIndex];
+        mapped.unreservedJoules()[i] = old.unreservedJoules()[oldIndex];
       }
-      followLevels(balance, levels, arrivalMillis, untilMillis, missingJoules);
     }
-    return balance;
+    return mapped;
   }
 
-  private static void followLevels(
-      Balance balance, List<Level> levels, long fromMillis, long toMillis, long[] missingJoules) {
-    for (int i = 0; i < levels.size() && levels.get(i).span().startMillis() < toMillis; i++) {
-      Level level = levels.get(i);
-      missingJoules[i] +=
-          followProfile(
-              balance,
-              level.profile(),
-              Math.max(fromMillis, level.span().startMillis()),
-              Math.min(toMillis, level.span().endMillis()));
+  /** Returns the outcome of the first order that has the least {@code cost}. */
+  private Outcome findBestOutcome(List<Level> levels, ToLongFunction<Outcome> cost) {
+    List<Flow> flows = listFlows(levels);
+    boolean reverses =
+        flows.stream().anyMatch(flow -> flow.direction() != flows.getFirst().direction());
+    List<Outcome> outcomes = new ArrayList<>();
+    for (SplitOrder order : SplitOrder.values()) {
+      outcomes.add(followFlows(presentEnergy.createCopy(), levels, flows, order));
+      if (!reverses
+          || outcomes.size() == maxOrderCount
+          || cost.applyAsLong(outcomes.getLast()) == 0) {
+        break;
+      }
     }
+    return outcomes.stream().min(Comparator.comparingLong(cost)).orElseThrow();
   }
 
-  /** Returns the energy that the profile lacks in {@code [fromMillis, toMillis)}. */
-  private static long followProfile(
-      Balance balance, Profile profile, long fromMillis, long toMillis) {
-    int[] offsetsMillis = profile.offsetsMillis();
-    long[] watts = profile.watts();
-    long missingJoules = 0;
-    for (int point = 0; point + 1 < watts.length; point++) {
-      long lowerMillis = Math.max(fromMillis - profile.startMillis(), offsetsMillis[point]);
-      long upperMillis = Math.min(toMillis - profile.startMillis(), offsetsMillis[point + 1]);
-      if (lowerMillis >= upperMillis) {
+  private Outcome followFlows(
+      UsableEnergy energy, List<Level> levels, List<Flow> flows, SplitOrder order) {
+    stepCount += (flows.size() + 1) * (3L + arrivingEnd / 6);
+    var outcome = new Outcome(order, new long[levels.size()], new long[levels.size()]);
+    for (Flow flow : flows) {
+      long missingJoules = energy.moveEnergy(flow, order.getPriority(flow.direction()));
+      outcome.missingJoules()[flow.levelIndex()] += missingJoules;
+      if (flow.excessJoules() > 0 && !levels.get(flow.levelIndex()).isCandidate()) {
+        outcome.unreservedJoules()[flow.levelIndex()] += energy.reserveExcess(flow);
+      }
+    }
+    return outcome;
+  }
+
+  private List<Flow> listFlows(List<Level> levels) {
+    List<Flow> flows = new ArrayList<>();
+    for (int i = 0; i < levels.size(); i++) {
+      addFlows(levels.get(i), i, Span.INFINITE_MILLIS, selectRows(levels.get(i).span()), flows);
+    }
+    return flows;
+  }
+
+  /** A battery that leaves or arrives during a span does not count for it. */
+  private Flow.Rows selectRows(Span span) {
+    return new Flow.Rows(
+        span.endMillis() <= transferMillis ? 0 : departingEnd,
+        span.startMillis() >= transferMillis ? arrivingEnd : stayingEnd);
+  }
+
+  /** Adds a flow for each part of the level, until {@code untilMillis}, between two reversals. */
+  private void addFlows(
+      Level level, int levelIndex, long untilMillis, Flow.Rows rows, List<Flow> flows) {
+    Profile profile = level.profile();
+    long fromMillis = Math.max(timeMillis, level.span().startMillis());
+    long toMillis = Math.min(untilMillis, level.span().endMillis());
+    List<Ramp> ramps = new ArrayList<>();
+    for (int point = 0; point + 1 < profile.watts().length; point++) {
+      long lower = Math.max(fromMillis, profile.startMillis() + profile.offsetsMillis()[point]);
+      long upper = Math.min(toMillis, profile.startMillis() + profile.offsetsMillis()[point + 1]);
+      if (lower >= upper) {
         continue;
       }
-      long lowerWatts = profile.interpolateWatts(point, profile.startMillis() + lowerMillis);
-      long upperWatts = profile.interpolateWatts(point, profile.startMillis() + upperMillis);
-      // A ramp through zero is two triangles, one in each direction.
-      if (Long.signum(lowerWatts) * Long.signum(upperWatts) < 0) {
-        long firstMillis =
-            Proportions.scaleValue(upperMillis - lowerMillis, lowerWatts, lowerWatts - upperWatts);
-        missingJoules += balance.followRamp(lowerWatts, 0, firstMillis);
-        lowerMillis += firstMillis;
-        lowerWatts = 0;
+      long first = profile.interpolateWatts(point, lower);
+      long last = profile.interpolateWatts(point, upper);
+      // A ramp through 0 W is in the flow that it ends, and in the one that it begins.
+      for (int sign : first > 0 ? new int[] {1, -1} : new int[] {-1, 1}) {
+        var ramp = new Ramp(sign, sign * first, sign * last, upper - lower);
+        if (ramp.getPeakWatts() > 0) {
+          if (!ramps.isEmpty() && ramps.getFirst().sign() != sign) {
+            flows.add(createFlow(levelIndex, ramps, rows));
+            ramps.clear();
+          }
+          ramps.add(ramp);
+        }
       }
-      missingJoules += balance.followRamp(lowerWatts, upperWatts, upperMillis - lowerMillis);
     }
-    return missingJoules;
+    if (!ramps.isEmpty()) {
+      flows.add(createFlow(levelIndex, ramps, rows));
+    }
+  }
+
+  /** A split follows a ramp up to the sum of the power limits, and holds that sum above it. */
+  private Flow createFlow(int levelIndex, List<Ramp> ramps, Flow.Rows rows) {
+    Direction direction = ramps.getFirst().sign() > 0 ? Direction.EXPORT : Direction.IMPORT;
+    long limitWatts = presentEnergy.sumLimitWatts(direction, rows);
+    long peakWatts = 1;
+    long joules = 0;
+    long excessJoules = 0;
+    for (Ramp ramp : ramps) {
+      peakWatts = Math.max(peakWatts, Math.min(limitWatts, ramp.getPeakWatts()));
+      joules += ramp.computeJoulesAbove(0);
+      excessJoules += ramp.computeJoulesAbove(limitWatts);
+    }
+    return new Flow(
+        levelIndex,
+        direction,
+        joules,
+        excessJoules,
+        Proportions.scaleUp(joules - excessJoules, 1000, peakWatts),
+        rows);
   }
 }

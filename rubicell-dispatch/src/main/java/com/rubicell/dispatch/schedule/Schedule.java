@@ -48,6 +48,10 @@ public final class Schedule {
       return new Level(regionIndex, Long.MAX_VALUE, 0, profile, span, 0);
     }
 
+    boolean isCandidate() {
+      return instructionIndex == Long.MAX_VALUE;
+    }
+
     Level withSpan(Span newSpan) {
       return new Level(
           regionIndex, instructionIndex, issuedAtMillis, profile, newSpan, setpointCount);

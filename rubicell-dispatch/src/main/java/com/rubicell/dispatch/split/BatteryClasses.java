@@ -1,7 +1,8 @@
 package com.rubicell.dispatch.split;
 
-import com.rubicell.dispatch.UsableEnergy;
-import com.rubicell.dispatch.schedule.PowerProjection;
+import com.rubicell.dispatch.fleet.Battery;
+import com.rubicell.dispatch.fleet.EnergyHistogram;
+import com.rubicell.dispatch.fleet.UsableEnergy;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -9,9 +10,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Groups a region's batteries by rating, power limits, link class and charge level. The members of
@@ -23,12 +26,20 @@ public final class BatteryClasses {
   static final int NO_CAPACITY = 0;
 
   private static final int LEVEL_COUNT = RegionAvailability.CHARGE_LEVEL_COUNT;
+  private static final int MAX_EXACT_ROW_COUNT = 64;
   private static final int FRACTION_BITS = 20;
   private static final long MILLIS_PER_HOUR = 3_600_000;
 
-  private record Rating(int exportLimitWatts, int importLimitWatts, int capacityWattHours) {}
+  /** The capacity is the part above the reserve. The destination is the planned region. */
+  private record Rating(
+      int exportLimitWatts,
+      int importLimitWatts,
+      int capacityWattHours,
+      int reserveWattHours,
+      int destinationIndex) {}
 
-  private final List<Rating> ratings = new ArrayList<>(List.of(new Rating(0, 0, 0)));
+  private final List<Rating> ratings =
+      new ArrayList<>(List.of(new Rating(0, 0, 0, 0, Battery.NO_REGION)));
   private final Object2IntOpenHashMap<Rating> indexByRating = new Object2IntOpenHashMap<>();
   private final IntArrayList ratingByOffset = new IntArrayList();
   private final IntArrayList classByOffset = new IntArrayList();
@@ -46,9 +57,12 @@ public final class BatteryClasses {
   private final IntArrayList importLimitWatts = IntArrayList.of(0);
   private final IntArrayList capacityWattHours = IntArrayList.of(0);
   private final IntArrayList linkClasses = IntArrayList.of(0);
+  private final IntArrayList reserveWattHours = IntArrayList.of(0);
 
-  /** The sum of {@link #getStorage} over all offsets. */
-  private UsableEnergy totalStorage = UsableEnergy.ZERO;
+  private final EnergyHistogram histogram = new EnergyHistogram();
+
+  /** By class. That of {@link #NO_CAPACITY} is null, and that of an empty class is invalid. */
+  private EnergyHistogram.Bucket[] buckets = {};
 
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   public void extendTo(int offsetCount) {
@@ -62,12 +76,16 @@ public final class BatteryClasses {
     }
   }
 
-  public void setRating(int offset, BatteryRating batteryRating, byte state, byte limits) {
+  public void setRating(Battery battery, int reserve, byte state, byte limits) {
+    int offset = battery.regionOffset();
+    BatteryRating batteryRating = battery.rating().deductReserve(reserve);
     var rating =
         new Rating(
             batteryRating.maxDischargeWatts(),
             batteryRating.maxChargeWatts(),
-            batteryRating.capacityWattHours());
+            batteryRating.capacityWattHours(),
+            reserve,
+            battery.plannedRegionIndex());
     int ratingIndex = indexByRating.getOrDefault(rating, ratings.size());
     if (ratingIndex == ratings.size()) {
       indexByRating.put(rating, ratingIndex);
@@ -91,9 +109,9 @@ public final class BatteryClasses {
                 ((long) ratingIndex << Short.SIZE)
                     | (Byte.toUnsignedLong(limits) << Byte.SIZE)
                     | Byte.toUnsignedLong(state));
-    totalStorage = totalStorage.subtract(getStorage(offset));
     int previousClass = classByOffset.set(offset, classIndex);
-    totalStorage = totalStorage.add(getStorage(offset));
+    updateHistogram(classIndex, 1);
+    updateHistogram(previousClass, -1);
     membersByLinkClass[linkClasses.getInt(previousClass)][offset / Long.SIZE] &= ~(1L << offset);
     membersByLinkClass[linkClasses.getInt(classIndex)][offset / Long.SIZE] |= 1L << offset;
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
@@ -151,28 +169,59 @@ public final class BatteryClasses {
         totalWatts);
   }
 
-  /** Returns the battery's power limit, or 0 if it has no capacity. */
-  public int getLimitWatts(int offset, Direction direction) {
-    return getClassLimitWatts(classByOffset.getInt(offset), direction);
+  /**
+   * Returns the power limits by offset, with 0 for a battery that has no capacity or whose
+   * destination fails {@code destinationFilter}.
+   */
+  public long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
+    long[] watts = new long[classByOffset.size()];
+    Arrays.setAll(
+        watts,
+        offset ->
+            destinationFilter.test(ratings.get(ratingByOffset.getInt(offset)).destinationIndex())
+                ? getClassLimitWatts(classByOffset.getInt(offset), direction)
+                : 0);
+    return watts;
   }
 
   /**
    * Returns the energy that the battery can move, from the unfavourable end of its charge level.
    */
   public long getUsableJoules(int offset, Direction direction) {
-    return getClassJoules(classByOffset.getInt(offset), direction);
+    return Math.max(
+        0,
+        UsableEnergy.computeJoules(
+            direction, getChargeLevel(classByOffset.getInt(offset)), getCapacityWattHours(offset)));
   }
 
-  /** Returns the sum of {@code projection} over all offsets, evaluating it once for each class. */
-  public long sumProjectedWatts(PowerProjection projection) {
-    long totalWatts = 0;
-    for (int i = 0; i < memberCounts.size(); i++) {
-      UsableEnergy storage = getClassStorage(i);
-      totalWatts +=
-          memberCounts.getInt(i)
-              * projection.computeWatts(getClassLimitWatts(i, projection.direction()), storage);
+  /** As {@link EnergyHistogram#listRows}, but a few classes are their own rows, which is exact. */
+  public List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
+    if (classByKey.size() > MAX_EXACT_ROW_COUNT) {
+      return histogram.listRows(destinationFilter);
     }
-    return totalWatts;
+    List<EnergyHistogram.Row> rows = new ArrayList<>();
+    classByKey
+        .long2IntEntrySet()
+        .fastForEach(
+            entry -> {
+              int i = entry.getIntValue();
+              long count = memberCounts.getInt(i);
+              if (destinationFilter.test(
+                  ratings.get((int) (entry.getLongKey() >> Short.SIZE)).destinationIndex())) {
+                rows.add(
+                    new EnergyHistogram.Row(
+                        getChargeLevel(i),
+                        count * capacityWattHours.getInt(i),
+                        count * reserveWattHours.getInt(i),
+                        count * exportLimitWatts.getInt(i),
+                        count * importLimitWatts.getInt(i)));
+              }
+            });
+    return rows;
+  }
+
+  public EnergyHistogram getHistogram() {
+    return histogram;
   }
 
   private int getClassLimitWatts(int classIndex, Direction direction) {
@@ -185,12 +234,8 @@ public final class BatteryClasses {
     return countsPresentLevel ? levelCount : Math.max(0, levelCount - 1);
   }
 
-  private long getClassJoules(int classIndex, Direction direction) {
-    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
-    long usableLevels = countUsableLevels(level, direction, /* countsPresentLevel= */ false);
-    return getClassLimitWatts(classIndex, direction) == 0
-        ? 0
-        : usableLevels * capacityWattHours.getInt(classIndex) * 3600 / LEVEL_COUNT;
+  private int getChargeLevel(int classIndex) {
+    return RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
   }
 
   /** Returns the battery's rated energy, or 0 if it has no capacity. */
@@ -204,26 +249,16 @@ public final class BatteryClasses {
     return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
   }
 
-  public UsableEnergy getStorage(int offset) {
-    return getClassStorage(classByOffset.getInt(offset));
-  }
-
-  public UsableEnergy sumStorage() {
-    return totalStorage;
-  }
-
-  private UsableEnergy getClassStorage(int classIndex) {
-    int level = RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
-    long storedJoules = getClassJoules(classIndex, Direction.EXPORT);
-    long freeJoules = getClassJoules(classIndex, Direction.IMPORT);
-    long levelJoules = capacityWattHours.getInt(classIndex) * 3600L / LEVEL_COUNT;
-    return new UsableEnergy(
-        storedJoules,
-        freeJoules,
-        level == 0 && freeJoules > 0 ? levelJoules : 0,
-        level == LEVEL_COUNT - 1 && storedJoules > 0 ? levelJoules : 0,
-        exportLimitWatts.getInt(classIndex),
-        importLimitWatts.getInt(classIndex));
+  private void updateHistogram(int classIndex, int sign) {
+    if (classIndex != NO_CAPACITY) {
+      buckets[classIndex].addBattery(
+          sign,
+          getChargeLevel(classIndex),
+          exportLimitWatts.getInt(classIndex),
+          importLimitWatts.getInt(classIndex),
+          capacityWattHours.getInt(classIndex),
+          reserveWattHours.getInt(classIndex));
+    }
   }
 
   private int addMember(long key) {
@@ -232,8 +267,15 @@ public final class BatteryClasses {
       if (emptyClasses.isEmpty()) {
         emptyClasses.add(keyByClass.size());
         keyByClass.add(0);
-        List.of(linkClasses, memberCounts, exportLimitWatts, importLimitWatts, capacityWattHours)
+        List.of(
+                linkClasses,
+                memberCounts,
+                exportLimitWatts,
+                importLimitWatts,
+                capacityWattHours,
+                reserveWattHours)
             .forEach(column -> column.add(0));
+        buckets = ObjectArrays.grow(buckets, keyByClass.size());
       }
       classIndex = emptyClasses.popInt();
       keyByClass.set(classIndex, key);
@@ -246,6 +288,13 @@ public final class BatteryClasses {
           classIndex, PowerLimits.applyLimit(limits, -1, rating.importLimitWatts()));
       linkClasses.set(classIndex, RegionAvailability.getLinkClass((byte) key));
       capacityWattHours.set(classIndex, rating.capacityWattHours());
+      reserveWattHours.set(classIndex, rating.reserveWattHours());
+      buckets[classIndex] =
+          histogram.getOrCreateBucket(
+              rating.destinationIndex(),
+              exportLimitWatts.getInt(classIndex),
+              importLimitWatts.getInt(classIndex),
+              rating.capacityWattHours());
     }
     memberCounts.elements()[classIndex]++;
     return classIndex;

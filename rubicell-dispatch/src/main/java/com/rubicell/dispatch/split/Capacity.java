@@ -4,6 +4,8 @@ import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * What each battery of a region can deliver in one direction, as magnitudes.
@@ -145,6 +147,22 @@ public record Capacity(
       }
     }
     return replaceWatts(watts, remainingWatts);
+  }
+
+  /** Returns a copy in which each battery is a class of its own. */
+  Capacity replaceWatts(IntUnaryOperator wattsByOffset) {
+    int[] watts = IntStream.range(0, offsetCount).map(wattsByOffset).toArray();
+    int[] counts = new int[offsetCount];
+    Arrays.fill(counts, 1);
+    return new Capacity(
+        direction,
+        watts,
+        IntStream.range(0, offsetCount).map(this::getLinkClass).toArray(),
+        counts,
+        IntStream.range(0, offsetCount).toArray(),
+        membersByLinkClass,
+        offsetCount,
+        Arrays.stream(watts).asLongStream().sum());
   }
 
   private Capacity replaceWatts(int[] newWattsByClass, long newTotalWatts) {

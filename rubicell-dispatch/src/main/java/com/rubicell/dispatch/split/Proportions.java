@@ -22,6 +22,12 @@ public final class Proportions {
         .longValueExact();
   }
 
+  /** As {@link #scaleValue} for arguments that are not negative, but rounds up. */
+  public static long scaleUp(long value, long numerator, long denominator) {
+    long result = scaleValue(value, numerator, denominator);
+    return result * denominator == value * numerator ? result : result + 1;
+  }
+
   /**
    * Divides {@code total}, which is positive. Rounding the running sum makes the shares add up
    * exactly, and keeps each within 1 of its exact value. None exceeds its weight if {@code total}

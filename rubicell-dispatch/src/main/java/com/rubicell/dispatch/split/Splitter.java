@@ -4,6 +4,8 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.SplitOrder;
+import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.DictionaryEncoder;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides profiles among regions, pro rata to capacity, and among their batteries, during one
@@ -40,6 +43,7 @@ public final class Splitter {
   private final DispatchState state;
   private final ParallelLoop parallelLoop;
   private final IntFunction<List<LearnedLimit>> learnedLimitSource;
+  private final LongFunction<BookingPlanner> plannerSource;
   private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
 
   /** A region's latest split, which may not be applied yet, and when its last two levels began. */
@@ -53,16 +57,24 @@ public final class Splitter {
     /** Fixed when a level begins, because its trim covers the limits that are learned later. */
     private List<LearnedLimit> learnedLimits = List.of();
 
+    /** Present while the region follows or has a booking. */
+    private @Nullable BookingReserve reserve;
+
+    /** What the bookings needed at the last rotation, or when a booking started. */
+    private Optional<SplitOrder> order = Optional.empty();
+
     boolean isFrequent(long timeMillis) {
       return timeMillis - previousLevelMillis < FREQUENT_INTERVAL_MILLIS;
     }
   }
 
-  /** {@code learnedLimitSource} takes a region index. */
+  /** {@code learnedLimitSource} takes a region index, and {@code plannerSource} a time. */
   public Splitter(
       DispatchState state,
       ParallelLoop parallelLoop,
-      IntFunction<List<LearnedLimit>> learnedLimitSource) {
+      IntFunction<List<LearnedLimit>> learnedLimitSource,
+      LongFunction<BookingPlanner> plannerSource) {
+    this.plannerSource = plannerSource;
     this.learnedLimitSource = learnedLimitSource;
     this.state = state;
     this.parallelLoop = parallelLoop;
@@ -146,6 +158,8 @@ public final class Splitter {
     int regionIndex = accepted.regionIndex();
     Profile level = accepted.profile().addTrim(trimThousandths);
     Region region = state.getFleet().getRegion(regionIndex);
+    BookingReserve reserve = updateReserve(accepted, startIndex, cause, timeMillis);
+    Optional<SplitOrder> order = getHistory(regionIndex).order;
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] limitWatts = new long[capacities.length];
     for (Direction direction : Direction.values()) {
@@ -154,26 +168,21 @@ public final class Splitter {
         continue;
       }
       long peakWatts = level.watts()[peakIndex];
-      long horizonMillis =
-          Math.max(MIN_HORIZON_MILLIS, level.computeFullPowerMillis(direction, timeMillis));
-      // The setpoints stay within the energy that an acceptance counts, if that suffices.
-      Capacity capacity =
-          region.computeResplitCapacity(
-              direction, horizonMillis, startIndex, /* countsPresentLevel= */ false);
-      Capacity sureCapacity = capacity;
-      while (capacity.removeUndeliverable().totalWatts() < Math.abs(peakWatts)
-          && horizonMillis > 0) {
+      long fullPowerMillis = level.computeFullPowerMillis(direction, timeMillis);
+      Capacity capacity;
+      if (reserve == null || order.isEmpty()) {
+        capacity =
+            selectCapacity(
+                region, direction, Math.abs(peakWatts), fullPowerMillis, startIndex, cause);
+      } else {
         capacity =
             region.computeResplitCapacity(
-                direction, horizonMillis, startIndex, /* countsPresentLevel= */ true);
-        horizonMillis =
-            horizonMillis > MIN_HORIZON_MILLIS
-                ? Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4)
-                : 0;
-      }
-      // Present setpoints already fit the energy. New ones must not empty a few batteries first.
-      if (cause == Cause.NEW_LEVEL) {
-        capacity = capacity.reduceTowards(sureCapacity, Math.abs(peakWatts));
+                direction, MIN_HORIZON_MILLIS, startIndex, /* countsPresentLevel= */ true);
+        // A correction keeps the present setpoints, which are in that order.
+        if (cause != Cause.CORRECTION) {
+          capacity =
+              reserve.applyOrder(capacity, order.get(), Math.abs(peakWatts), fullPowerMillis);
+        }
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
       limitWatts[getCapacityIndex(peakWatts)] = direction.getSign() * capacity.totalWatts();
@@ -203,6 +212,59 @@ public final class Splitter {
                   level.computeFullPowerMillis(direction, timeMillis));
             },
             timeMillis));
+  }
+
+  /** Returns the capacity for the longest horizon over which it reaches {@code peakWatts}. */
+  private static Capacity selectCapacity(
+      Region region,
+      Direction direction,
+      long peakWatts,
+      long fullPowerMillis,
+      long startIndex,
+      Cause cause) {
+    long horizonMillis = Math.max(MIN_HORIZON_MILLIS, fullPowerMillis);
+    // The setpoints stay within the energy that an acceptance counts, if that suffices.
+    Capacity capacity =
+        region.computeResplitCapacity(
+            direction, horizonMillis, startIndex, /* countsPresentLevel= */ false);
+    Capacity sureCapacity = capacity;
+    while (capacity.removeUndeliverable().totalWatts() < peakWatts && horizonMillis > 0) {
+      capacity =
+          region.computeResplitCapacity(
+              direction, horizonMillis, startIndex, /* countsPresentLevel= */ true);
+      horizonMillis =
+          horizonMillis > MIN_HORIZON_MILLIS ? Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4) : 0;
+    }
+    // Present setpoints already fit the energy. New ones must not empty a few batteries first.
+    return cause == Cause.NEW_LEVEL ? capacity.reduceTowards(sureCapacity, peakWatts) : capacity;
+  }
+
+  /** Brings the region's reserve and order up to date, and returns the reserve if it has one. */
+  private @Nullable BookingReserve updateReserve(
+      Schedule.Level level, long startIndex, Cause cause, long timeMillis) {
+    int regionIndex = level.regionIndex();
+    RegionHistory history = getHistory(regionIndex);
+    BookingPlanner planner = plannerSource.apply(timeMillis);
+    // An instruction for now has its first setpoints in its own entry.
+    if (startIndex == level.instructionIndex() && !planner.hasBooking(regionIndex)) {
+      history.reserve = null;
+      return null;
+    }
+    BookingReserve reserve =
+        Objects.requireNonNullElseGet(
+            history.reserve, () -> new BookingReserve(state.getFleet().getRegion(regionIndex)));
+    history.reserve = reserve;
+    state
+        .getSchedule()
+        .findAssignment(regionIndex)
+        .ifPresent(assignment -> reserve.followSetpoints(assignment, timeMillis));
+    reserve.applyChargeLevels(timeMillis);
+    if (cause != Cause.CORRECTION) {
+      // The next rotation decides again. It may be late, or follow a reversal.
+      history.order =
+          planner.getProjection(regionIndex).findRequiredOrder(2 * Rotation.INTERVAL_MILLIS);
+    }
+    return reserve;
   }
 
   private static int getCapacityIndex(long watts) {
@@ -327,8 +389,12 @@ public final class Splitter {
     return new RegionSplit(regionIndex, levelWatts, columnIndexes, columns);
   }
 
+  public ParallelLoop getParallelLoop() {
+    return parallelLoop;
+  }
+
   /** Returns the loop over the regions of a split. */
-  public ParallelLoop selectLoop(int[] regionIndexes, Profile profile) {
+  private ParallelLoop selectLoop(int[] regionIndexes, Profile profile) {
     int batteryCount = Arrays.stream(regionIndexes).map(state::getBatteryCount).sum();
     return batteryCount * Arrays.stream(profile.watts()).distinct().count()
             >= MIN_PARALLEL_SETPOINT_COUNT

@@ -1,0 +1,157 @@
+package com.rubicell.dispatch.fleet;
+
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
+import com.rubicell.dispatch.split.Direction;
+import com.rubicell.dispatch.split.Proportions;
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.Arrays;
+import java.util.List;
+
+/** What each row of a histogram is sure to be able to move, at one time of a projection. */
+public final class UsableEnergy {
+  /** The share of imported energy that cannot be exported again: 90% round-trip efficiency. */
+  private static final long LOSS_PERCENT = 10;
+
+  private static final int LAST_LEVEL = RegionAvailability.CHARGE_LEVEL_COUNT - 1;
+  private static final long JOULES_PER_WATT_HOUR = 3600;
+
+  // By direction and row. Negative energy must move the other way before any is usable.
+  private final long[][] limitWatts;
+  private final long[][] joules;
+
+  /** Losses become room at the next export, so that consecutive imports cannot use them. */
+  private final long[] lostJoules;
+
+  /** By direction, the sum of the limits before each row. */
+  private final long[][] cumulativeWatts;
+
+  private final WaterFilling filling = new WaterFilling();
+
+  private UsableEnergy(long[][] limitWatts, long[][] cumulativeWatts, long[][] joules) {
+    this.cumulativeWatts = cumulativeWatts;
+    this.limitWatts = limitWatts;
+    this.joules = joules;
+    lostJoules = new long[joules[0].length];
+  }
+
+  /** {@code overrun} is divided among the rows at the first and the last charge level. */
+  public static UsableEnergy createFromRows(List<Row> rows, ChargeOverrun overrun) {
+    var energy =
+        new UsableEnergy(
+            new long[2][rows.size()], new long[2][rows.size() + 1], new long[2][rows.size()]);
+    long reserveWattHours = 0;
+    long fullWattHours = 0;
+    for (Row row : rows) {
+      reserveWattHours += row.chargeLevel() == 0 ? row.reserveWattHours() : 0;
+      fullWattHours += row.chargeLevel() == LAST_LEVEL ? row.capacityWattHours() : 0;
+    }
+    for (int i = 0; i < rows.size(); i++) {
+      Row row = rows.get(i);
+      energy.limitWatts[0][i] = row.exportLimitWatts();
+      energy.limitWatts[1][i] = row.importLimitWatts();
+      for (Direction direction : Direction.values()) {
+        int index = direction.ordinal();
+        energy.cumulativeWatts[index][i + 1] =
+            energy.cumulativeWatts[index][i] + energy.limitWatts[index][i];
+        energy.joules[index][i] =
+            computeJoules(direction, row.chargeLevel(), row.capacityWattHours());
+      }
+      if (row.chargeLevel() == 0 && reserveWattHours > 0) {
+        energy.joules[0][i] -=
+            Proportions.scaleValue(
+                JOULES_PER_WATT_HOUR * Math.min(reserveWattHours, overrun.belowReserveWattHours()),
+                row.reserveWattHours(),
+                reserveWattHours);
+      } else if (row.chargeLevel() == LAST_LEVEL) {
+        energy.joules[1][i] -=
+            Proportions.scaleValue(
+                JOULES_PER_WATT_HOUR * overrun.aboveCapacityWattHours(),
+                row.capacityWattHours(),
+                fullWattHours);
+      }
+    }
+    return energy;
+  }
+
+  /** A battery stops on reaching the last level, and may be about to leave its present one. */
+  public static long computeJoules(Direction direction, int chargeLevel, long capacityWattHours) {
+    return ((direction == Direction.EXPORT ? chargeLevel : LAST_LEVEL - chargeLevel) - 1)
+        * capacityWattHours
+        * (JOULES_PER_WATT_HOUR / RegionAvailability.CHARGE_LEVEL_COUNT);
+  }
+
+  /** Returns how much of an import can be exported again. */
+  public static long deductLoss(long importedJoules) {
+    return importedJoules - importedJoules * LOSS_PERCENT / 100;
+  }
+
+  public UsableEnergy createCopy() {
+    return new UsableEnergy(
+        limitWatts, cumulativeWatts, new long[][] {joules[0].clone(), joules[1].clone()});
+  }
+
+  public long sumLimitWatts(Direction direction, Flow.Rows rows) {
+    return cumulativeWatts[direction.ordinal()][rows.end()]
+        - cumulativeWatts[direction.ordinal()][rows.first()];
+  }
+
+  /**
+   * Moves as much of {@code flow} as fits, so that the shortest times to go in the direction {@code
+   * priority} stay as long as possible. Returns the energy that does not fit.
+   */
+  public long moveEnergy(Flow flow, Direction priority) {
+    long[] shares = computeMaxShares(flow, flow.durationMillis());
+    long missingJoules =
+        filling.reduceShares(
+            shares,
+            flow.joules(),
+            joules[priority.ordinal()],
+            limitWatts[priority.ordinal()],
+            priority == flow.direction());
+    for (int i = 0; i < shares.length; i++) {
+      if (flow.direction() == Direction.EXPORT) {
+        joules[0][i] -= shares[i];
+        joules[1][i] += shares[i] + lostJoules[i];
+        lostJoules[i] = 0;
+      } else {
+        long lossJoules = shares[i] - deductLoss(shares[i]);
+        joules[0][i] += shares[i] - lossJoules;
+        joules[1][i] -= shares[i];
+        lostJoules[i] += lossJoules;
+      }
+    }
+    return missingJoules;
+  }
+
+  /**
+   * Keeps energy for the part of {@code flow} that exceeds the power limits, because a limit may
+   * end. The other direction gains nothing. Returns how much of that energy does not exist.
+   */
+  public long reserveExcess(Flow flow) {
+    int index = flow.direction().ordinal();
+    long[] shares = computeMaxShares(flow, Integer.MAX_VALUE);
+    long missingJoules =
+        filling.reduceShares(shares, flow.excessJoules(), joules[index], limitWatts[index], true);
+    Arrays.setAll(joules[index], i -> joules[index][i] - shares[i]);
+    return missingJoules;
+  }
+
+  /** Deducts from each row the most that any split of {@code flow} takes. */
+  public void deductWorstCase(Flow flow) {
+    long[] remaining = joules[flow.direction().ordinal()];
+    long[] shares = computeMaxShares(flow, flow.durationMillis());
+    Arrays.setAll(remaining, i -> remaining[i] - Math.min(shares[i], flow.joules()));
+  }
+
+  private long[] computeMaxShares(Flow flow, long millis) {
+    long[] watts = limitWatts[flow.direction().ordinal()];
+    long[] usableJoules = joules[flow.direction().ordinal()];
+    long[] shares = new long[watts.length];
+    for (int i = flow.rows().first(); i < flow.rows().end(); i++) {
+      long maxJoules = watts[i] * (millis / 1000) + (watts[i] * (millis % 1000) + 999) / 1000;
+      shares[i] = Math.max(0, Math.min(usableJoules[i], maxJoules));
+    }
+    return shares;
+  }
+}

@@ -1,14 +1,14 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.ScheduleChange;
-import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
-import com.rubicell.dispatch.split.Direction;
+import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.SplitPolicy;
 import com.rubicell.dispatch.split.Splitter;

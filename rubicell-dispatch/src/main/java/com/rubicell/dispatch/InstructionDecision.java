@@ -1,15 +1,15 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
-import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.seal.SealCoordinator;
-import com.rubicell.dispatch.split.Direction;
+import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;

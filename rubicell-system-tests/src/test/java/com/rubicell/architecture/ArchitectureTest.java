@@ -81,13 +81,23 @@ class ArchitectureTest {
 
   @Test
   void modulesDependOnlyOnLowerModules() {
-    for (int i = 0; i < MODULE_ORDER.size() - 1; i++) {
+    assertDependencyOrder(MODULE_ORDER);
+  }
+
+  @Test
+  void dispatchPackagesDependOnlyOnLowerPackages() {
+    assertDependencyOrder(
+        List.of("dispatch.fleet", "dispatch.schedule", "dispatch.split", "dispatch.query"));
+  }
+
+  private static void assertDependencyOrder(List<String> order) {
+    for (int i = 0; i < order.size() - 1; i++) {
       noClasses()
           .that()
-          .resideInAnyPackage(toPackages(MODULE_ORDER.subList(i, i + 1)))
+          .resideInAnyPackage(toPackages(order.subList(i, i + 1)))
           .should()
           .dependOnClassesThat()
-          .resideInAnyPackage(toPackages(MODULE_ORDER.subList(i + 1, MODULE_ORDER.size())))
+          .resideInAnyPackage(toPackages(order.subList(i + 1, order.size())))
           .check(CLASSES);
     }
   }

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.split.Direction;
-import com.rubicell.dispatch.split.Proportions;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -32,7 +30,7 @@ public final class EnergyHistogram {
       long importLimitWatts) {}
 
   /** Batteries whose C-rates differ by less than half an octave. */
-  public final class Bucket {
+  final class Bucket {
     private final long key;
     private final int destinationIndex;
     private int batteryCount;
@@ -50,7 +48,7 @@ public final class EnergyHistogram {
     }
 
     /** Adds one battery if {@code sign} is 1, and removes one if it is -1. */
-    public void addBattery(
+    void addBattery(
         int sign,
         int chargeLevel,
         long exportLimitWatts,
@@ -123,7 +121,7 @@ public final class EnergyHistogram {
   }
 
   /** Returns the bucket of such batteries. It is valid until its last one is removed. */
-  public Bucket getOrCreateBucket(
+  Bucket getOrCreateBucket(
       int destinationIndex, int exportLimitWatts, int importLimitWatts, int capacityWattHours) {
     long[] rates = {
       exportLimitWatts * RATE_UNIT / capacityWattHours,
@@ -147,7 +145,7 @@ public final class EnergyHistogram {
    * Returns the batteries whose destination passes {@code destinationFilter}. That is the index of
    * their region once the planned changes are in effect, or {@link Battery#NO_REGION}.
    */
-  public List<Row> listRows(IntPredicate destinationFilter) {
+  List<Row> listRows(IntPredicate destinationFilter) {
     List<Row> rows = new ArrayList<>();
     for (Bucket bucket : bucketByKey.values()) {
       if (destinationFilter.test(bucket.destinationIndex)) {

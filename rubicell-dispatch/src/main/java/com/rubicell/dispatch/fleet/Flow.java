@@ -1,7 +1,5 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.split.Direction;
-
 /**
  * A part of a level that has one direction. A split scales the setpoints of its peak, so a battery
  * can give it at most its power limit for {@code durationMillis}.

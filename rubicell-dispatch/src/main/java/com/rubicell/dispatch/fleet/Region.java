@@ -1,8 +1,5 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.split.BatteryClasses;
-import com.rubicell.dispatch.split.Capacity;
-import com.rubicell.dispatch.split.Direction;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.split.Direction;
-
 /**
  * Which times to go a split equalizes. The first constant is optimal for a schedule in one
  * direction. No order is optimal for every schedule that has both.

@@ -2,8 +2,6 @@ package com.rubicell.dispatch.fleet;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
-import com.rubicell.dispatch.split.Direction;
-import com.rubicell.dispatch.split.Proportions;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.List;

@@ -1,2 +1,2 @@
-/** The dispatch node's registry of batteries and regions, and its imports. */
+/** The dispatch node's registry of batteries and regions, their capacities, and its imports. */
 package com.rubicell.dispatch.fleet;

@@ -6,7 +6,6 @@ import com.rubicell.dispatch.request.DispatchEvent.Decision;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.SpanInForce;
-import com.rubicell.dispatch.schedule.SpanTable;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;

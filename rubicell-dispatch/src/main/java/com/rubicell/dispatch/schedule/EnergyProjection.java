@@ -1,16 +1,16 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.EnergyHistogram;
 import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Flow;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.SplitOrder;
 import com.rubicell.dispatch.fleet.UsableEnergy;
 import com.rubicell.dispatch.schedule.Schedule.Level;
-import com.rubicell.dispatch.split.Direction;
-import com.rubicell.dispatch.split.Proportions;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
@@ -127,7 +127,7 @@ public final class EnergyProjection {
   }
 
   /** Quarters the greatest cost. A schedule that reverses may then seem to lack more energy. */
-  void limitToFirstOrder() {
+  public void limitToFirstOrder() {
     maxOrderCount = 1;
   }
 

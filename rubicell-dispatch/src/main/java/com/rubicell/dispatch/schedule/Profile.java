@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.schedule;
 
-import com.rubicell.dispatch.split.Direction;
-import com.rubicell.dispatch.split.Proportions;
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;

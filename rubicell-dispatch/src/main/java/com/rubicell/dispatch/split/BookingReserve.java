@@ -1,5 +1,8 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.SplitOrder;
 import com.rubicell.dispatch.fleet.UsableEnergy;
@@ -97,8 +100,7 @@ final class BookingReserve {
                     shares[offset] == 0
                         ? 0
                         : Math.max(
-                            SetpointColumn.MIN_WATTS,
-                            (int) Math.ceilDiv(shares[offset], seconds))));
+                            Capacity.MIN_WATTS, (int) Math.ceilDiv(shares[offset], seconds))));
   }
 
   private long reduceShares(

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.split.Splitter.Infeasible;
 import java.util.Arrays;

@@ -4,8 +4,9 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.FleetChangeStarter;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Region;
-import com.rubicell.dispatch.schedule.BookingStarter;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.IntColumn;
@@ -204,10 +205,9 @@ public final class ResplitPlanner {
     long smallWatts = 0;
     for (int watts : setpoints) {
       totalWatts += Math.abs(watts);
-      smallWatts += Math.abs(watts) < SetpointColumn.MIN_WATTS ? Math.abs(watts) : 0;
+      smallWatts += Math.abs(watts) < Capacity.MIN_WATTS ? Math.abs(watts) : 0;
     }
-    return smallWatts >= SetpointColumn.MIN_WATTS
-        && smallWatts * MATERIAL_ERROR_DIVISOR > totalWatts;
+    return smallWatts >= Capacity.MIN_WATTS && smallWatts * MATERIAL_ERROR_DIVISOR > totalWatts;
   }
 
   /**

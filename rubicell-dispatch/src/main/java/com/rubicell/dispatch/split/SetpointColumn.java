@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -14,9 +16,6 @@ import java.util.stream.IntStream;
  * unless stated otherwise.
  */
 final class SetpointColumn {
-  /** Inverters deliver nothing of a smaller setpoint. */
-  static final int MIN_WATTS = 100;
-
   private final Capacity capacity;
   private final int directionSign;
   private final int[] signedWatts;
@@ -101,12 +100,12 @@ final class SetpointColumn {
   /** Gives a remainder that is too small to be delivered to a running battery on as good a link. */
   void mergeSmallRemainder() {
     int remainderWatts = signedWatts.length == 0 ? 0 : getWatts(lastChangedOffset);
-    if (remainderWatts == 0 || remainderWatts >= MIN_WATTS) {
+    if (remainderWatts == 0 || remainderWatts >= Capacity.MIN_WATTS) {
       return;
     }
     for (int offset = 0; offset < signedWatts.length; offset++) {
       if (getWatts(offset) <= capacity.getWatts(offset) - remainderWatts
-          && getWatts(offset) >= MIN_WATTS
+          && getWatts(offset) >= Capacity.MIN_WATTS
           && capacity.getLinkClass(offset) >= capacity.getLinkClass(lastChangedOffset)) {
         setWatts(offset, getWatts(offset) + remainderWatts);
         setWatts(lastChangedOffset, 0);
@@ -143,9 +142,9 @@ final class SetpointColumn {
   }
 
   /**
-   * As {@link #scaleTo}, but setpoints below {@link #MIN_WATTS} are gathered on fewer batteries.
-   * Those move more than their share of the energy, so they are the ones with the most to spare,
-   * and each rotation chooses them again.
+   * As {@link #scaleTo}, but setpoints below {@link Capacity#MIN_WATTS} are gathered on fewer
+   * batteries. Those move more than their share of the energy, so they are the ones with the most
+   * to spare, and each rotation chooses them again.
    *
    * @param usableJoules by offset
    * @param fullPowerMillis how long these setpoints would take to move the level's remaining energy
@@ -158,7 +157,9 @@ final class SetpointColumn {
     int[] smallOffsets =
         IntStream.range(0, setpoints.length)
             .filter(
-                offset -> Math.abs(setpoints[offset]) < MIN_WATTS && getWatts(offset) >= MIN_WATTS)
+                offset ->
+                    Math.abs(setpoints[offset]) < Capacity.MIN_WATTS
+                        && getWatts(offset) >= Capacity.MIN_WATTS)
             .toArray();
     int gatheredWatts =
         Arrays.stream(smallOffsets).map(offset -> Math.abs(setpoints[offset])).sum();
@@ -171,11 +172,11 @@ final class SetpointColumn {
     int[] sortedIndexes = IntStream.range(0, smallOffsets.length).toArray();
     LongArrays.radixSortIndirect(sortedIndexes, deficitJoules, /* stable= */ true);
     for (int index : sortedIndexes) {
-      int watts = gatheredWatts < MIN_WATTS ? 0 : MIN_WATTS;
+      int watts = gatheredWatts < Capacity.MIN_WATTS ? 0 : Capacity.MIN_WATTS;
       setpoints[smallOffsets[index]] = directionSign * watts;
       gatheredWatts -= watts;
     }
-    for (int minWatts : new int[] {MIN_WATTS, 0}) {
+    for (int minWatts : new int[] {Capacity.MIN_WATTS, 0}) {
       for (int offset = 0; offset < setpoints.length && gatheredWatts > 0; offset++) {
         if (Math.abs(setpoints[offset]) >= minWatts) {
           int extraWatts = Math.min(gatheredWatts, getWatts(offset) - Math.abs(setpoints[offset]));
@@ -198,7 +199,8 @@ final class SetpointColumn {
       int classIndex = classByOffset[offset];
       int keptWatts =
           Math.max(0, Math.min(sign * signedWatts[offset], maxWattsByClass[classIndex]));
-      keptWatts = keptWatts < Math.min(MIN_WATTS, maxWattsByClass[classIndex]) ? 0 : keptWatts;
+      keptWatts =
+          keptWatts < Math.min(Capacity.MIN_WATTS, maxWattsByClass[classIndex]) ? 0 : keptWatts;
       signedWatts[offset] = sign * keptWatts;
       sums[classIndex] += keptWatts;
     }

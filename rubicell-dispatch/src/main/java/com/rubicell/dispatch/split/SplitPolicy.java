@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 

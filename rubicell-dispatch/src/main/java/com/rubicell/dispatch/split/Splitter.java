@@ -2,10 +2,11 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.message.LearnedLimit;
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.SplitOrder;
-import com.rubicell.dispatch.schedule.BookingPlanner;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.DictionaryEncoder;

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -84,7 +85,7 @@ final class TrimController {
       long timeMillis =
           assigned.startMillis() + ((long) offsetsMillis[i - 1] + offsetsMillis[i]) / 2;
       long levelWatts = Math.abs(level.computeWatts(timeMillis));
-      if (levelWatts >= SetpointColumn.MIN_WATTS) {
+      if (levelWatts >= Capacity.MIN_WATTS) {
         thousandths =
             Math.max(
                 thousandths,

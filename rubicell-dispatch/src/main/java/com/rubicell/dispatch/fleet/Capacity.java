@@ -1,4 +1,4 @@
-package com.rubicell.dispatch.split;
+package com.rubicell.dispatch.fleet;
 
 import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -23,12 +23,14 @@ public record Capacity(
     long[][] membersByLinkClass,
     int offsetCount,
     long totalWatts) {
+  /** Inverters deliver nothing of a smaller setpoint. */
+  public static final int MIN_WATTS = 100;
 
-  int getWatts(int offset) {
+  public int getWatts(int offset) {
     return wattsByClass[classByOffset[offset]];
   }
 
-  int getLinkClass(int offset) {
+  public int getLinkClass(int offset) {
     return linkClassByClass[classByOffset[offset]];
   }
 
@@ -58,7 +60,7 @@ public record Capacity(
    * {@code requiredWatts}, every limit is raised by the same part of what it withholds, so that
    * readings disprove the outdated ones.
    */
-  Capacity applyLearnedLimits(List<LearnedLimit> limits, long requiredWatts) {
+  public Capacity applyLearnedLimits(List<LearnedLimit> limits, long requiredWatts) {
     if (limits.isEmpty()) {
       return this;
     }
@@ -111,7 +113,7 @@ public record Capacity(
    * Returns a copy that exceeds {@code lower}, which has the same classes, only as far as {@code
    * requiredWatts} needs. Each class keeps the same part of its excess, and stays deliverable.
    */
-  Capacity reduceTowards(Capacity lower, long requiredWatts) {
+  public Capacity reduceTowards(Capacity lower, long requiredWatts) {
     Capacity deliverable = removeUndeliverable();
     long lowerWatts = lower.removeUndeliverable().totalWatts;
     if (lowerWatts >= requiredWatts || deliverable.totalWatts <= requiredWatts) {
@@ -124,7 +126,7 @@ public record Capacity(
       if (watts[i] > 0) {
         long removedWatts =
             Math.min(
-                watts[i] - SetpointColumn.MIN_WATTS,
+                watts[i] - MIN_WATTS,
                 Proportions.scaleValue(
                     watts[i] - lowerWattsByClass[i],
                     deliverable.totalWatts - requiredWatts,
@@ -137,11 +139,11 @@ public record Capacity(
   }
 
   /** Returns a copy without the capacities that are too small to be delivered. */
-  Capacity removeUndeliverable() {
+  public Capacity removeUndeliverable() {
     int[] watts = wattsByClass.clone();
     long remainingWatts = totalWatts;
     for (int i = 0; i < watts.length; i++) {
-      if (watts[i] < SetpointColumn.MIN_WATTS) {
+      if (watts[i] < MIN_WATTS) {
         remainingWatts -= (long) watts[i] * memberCounts[i];
         watts[i] = 0;
       }
@@ -150,7 +152,7 @@ public record Capacity(
   }
 
   /** Returns a copy in which each battery is a class of its own. */
-  Capacity replaceWatts(IntUnaryOperator wattsByOffset) {
+  public Capacity replaceWatts(IntUnaryOperator wattsByOffset) {
     int[] watts = IntStream.range(0, offsetCount).map(wattsByOffset).toArray();
     int[] counts = new int[offsetCount];
     Arrays.fill(counts, 1);
@@ -178,7 +180,7 @@ public record Capacity(
   }
 
   /** Returns the sum of the capacities in each link class. */
-  long[] sumByLinkClass() {
+  public long[] sumByLinkClass() {
     long[] sums = new long[RegionAvailability.LINK_CLASS_COUNT];
     for (int i = 0; i < wattsByClass.length; i++) {
       sums[linkClassByClass[i]] += (long) wattsByClass[i] * memberCounts[i];
@@ -190,7 +192,7 @@ public record Capacity(
    * Returns a fraction of each class's capacity, rounded up to a deliverable setpoint, and 0 below
    * {@code minLinkClass}.
    */
-  int[] computeTargets(int minLinkClass, int thousandths) {
+  public int[] computeTargets(int minLinkClass, int thousandths) {
     int[] targets = new int[wattsByClass.length];
     for (int i = 0; i < targets.length; i++) {
       targets[i] =
@@ -198,7 +200,7 @@ public record Capacity(
               ? 0
               : Math.clamp(
                   Math.ceilDiv((long) wattsByClass[i] * thousandths, 1000),
-                  Math.min(SetpointColumn.MIN_WATTS, wattsByClass[i]),
+                  Math.min(MIN_WATTS, wattsByClass[i]),
                   wattsByClass[i]);
     }
     return targets;

@@ -1,11 +1,12 @@
-package com.rubicell.dispatch.schedule;
+package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
 import com.rubicell.dispatch.schedule.Schedule.Level;
-import com.rubicell.dispatch.split.ResplitPlanner;
 import com.rubicell.model.dispatch.InstructionRequest;
 
 /**

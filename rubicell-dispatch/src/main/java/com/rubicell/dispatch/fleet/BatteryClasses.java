@@ -1,8 +1,5 @@
-package com.rubicell.dispatch.split;
+package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.fleet.Battery;
-import com.rubicell.dispatch.fleet.EnergyHistogram;
-import com.rubicell.dispatch.fleet.UsableEnergy;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -21,7 +18,7 @@ import java.util.function.IntPredicate;
  * a class have equal capacity, so a split does its arithmetic once for each class. Class numbers
  * depend on the order of changes since this replica started, and are not replicated state.
  */
-public final class BatteryClasses {
+final class BatteryClasses {
   /** The class of every offset that has no capacity, and the rating of one out of service. */
   static final int NO_CAPACITY = 0;
 
@@ -65,7 +62,7 @@ public final class BatteryClasses {
   private EnergyHistogram.Bucket[] buckets = {};
 
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
-  public void extendTo(int offsetCount) {
+  void extendTo(int offsetCount) {
     int wordCount = Math.ceilDiv(offsetCount, Long.SIZE);
     if (wordCount > membersByLinkClass[0].length) {
       Arrays.setAll(membersByLinkClass, i -> Arrays.copyOf(membersByLinkClass[i], 2 * wordCount));
@@ -76,7 +73,7 @@ public final class BatteryClasses {
     }
   }
 
-  public void setRating(Battery battery, int reserve, byte state, byte limits) {
+  void setRating(Battery battery, int reserve, byte state, byte limits) {
     int offset = battery.regionOffset();
     BatteryRating batteryRating = battery.rating().deductReserve(reserve);
     var rating =
@@ -95,12 +92,12 @@ public final class BatteryClasses {
     setState(offset, state, limits);
   }
 
-  public void removeFromService(int offset) {
+  void removeFromService(int offset) {
     ratingByOffset.set(offset, NO_CAPACITY);
     setState(offset, RegionAvailability.OFFLINE, PowerLimits.NONE);
   }
 
-  public void setState(int offset, byte state, byte limits) {
+  void setState(int offset, byte state, byte limits) {
     int ratingIndex = ratingByOffset.getInt(offset);
     int classIndex =
         ratingIndex == NO_CAPACITY || !RegionAvailability.isAvailable(state)
@@ -125,7 +122,7 @@ public final class BatteryClasses {
    * Returns the power that each battery is sure to hold for a duration. The result is valid until
    * the next change.
    */
-  public Capacity computeCapacity(Direction direction, long durationMillis) {
+  Capacity computeCapacity(Direction direction, long durationMillis) {
     return computeCapacity(direction, durationMillis, /* countsPresentLevel= */ false);
   }
 
@@ -133,8 +130,7 @@ public final class BatteryClasses {
    * With {@code countsPresentLevel}, all of each battery's present charge level counts as usable,
    * so that it keeps its capacity until it reaches the last level.
    */
-  public Capacity computeCapacity(
-      Direction direction, long durationMillis, boolean countsPresentLevel) {
+  Capacity computeCapacity(Direction direction, long durationMillis, boolean countsPresentLevel) {
     long[] wattsPerWattHour = new long[LEVEL_COUNT];
     for (int level = 0; level < LEVEL_COUNT; level++) {
       long usableLevels = countUsableLevels(level, direction, countsPresentLevel);
@@ -173,7 +169,7 @@ public final class BatteryClasses {
    * Returns the power limits by offset, with 0 for a battery that has no capacity or whose
    * destination fails {@code destinationFilter}.
    */
-  public long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
+  long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
     long[] watts = new long[classByOffset.size()];
     Arrays.setAll(
         watts,
@@ -187,7 +183,7 @@ public final class BatteryClasses {
   /**
    * Returns the energy that the battery can move, from the unfavourable end of its charge level.
    */
-  public long getUsableJoules(int offset, Direction direction) {
+  long getUsableJoules(int offset, Direction direction) {
     return Math.max(
         0,
         UsableEnergy.computeJoules(
@@ -195,7 +191,7 @@ public final class BatteryClasses {
   }
 
   /** As {@link EnergyHistogram#listRows}, but a few classes are their own rows, which is exact. */
-  public List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
+  List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
     if (classByKey.size() > MAX_EXACT_ROW_COUNT) {
       return histogram.listRows(destinationFilter);
     }
@@ -220,7 +216,7 @@ public final class BatteryClasses {
     return rows;
   }
 
-  public EnergyHistogram getHistogram() {
+  EnergyHistogram getHistogram() {
     return histogram;
   }
 
@@ -239,12 +235,12 @@ public final class BatteryClasses {
   }
 
   /** Returns the battery's rated energy, or 0 if it has no capacity. */
-  public int getCapacityWattHours(int offset) {
+  int getCapacityWattHours(int offset) {
     return capacityWattHours.getInt(classByOffset.getInt(offset));
   }
 
   /** Returns the rating of a battery that is in service, whatever its state, and otherwise 0. */
-  public int getRatedWatts(int offset, Direction direction) {
+  int getRatedWatts(int offset, Direction direction) {
     Rating rating = ratings.get(ratingByOffset.getInt(offset));
     return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
   }

@@ -1,14 +1,14 @@
-package com.rubicell.dispatch.schedule;
+package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.Proportions;
+import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
-import com.rubicell.dispatch.split.Direction;
-import com.rubicell.dispatch.split.ParallelLoop;
-import com.rubicell.dispatch.split.Proportions;
-import com.rubicell.dispatch.split.RegionShares;
-import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.RegionSplit;

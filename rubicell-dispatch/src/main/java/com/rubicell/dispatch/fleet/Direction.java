@@ -1,4 +1,4 @@
-package com.rubicell.dispatch.split;
+package com.rubicell.dispatch.fleet;
 
 /** A direction of power flow. */
 public enum Direction {

@@ -1,4 +1,4 @@
-package com.rubicell.dispatch.split;
+package com.rubicell.dispatch.fleet;
 
 import java.math.BigInteger;
 import java.util.Arrays;

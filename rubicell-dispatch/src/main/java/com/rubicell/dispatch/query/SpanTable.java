@@ -1,6 +1,5 @@
-package com.rubicell.dispatch.schedule;
+package com.rubicell.dispatch.query;
 
-import com.rubicell.dispatch.query.EventChunk;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.model.dispatch.Span;

@@ -23,10 +23,10 @@ reading when the battery sent it. Its workload and seeds are unchanged.
 **Cost.** A differing backlog value now replaces an acknowledged early one. A cut may have to move 262,144 readings, at about 100 ms for each
 16,384. The set's bound rises from an estimated 40 MB to 60 MB.
 
-**Still open.** An early reading must count in its period's statement, and the released algorithms count the first value in a reading batch.
+**Left open, until readings got [a rank](../early-reading-rank.md).** An early reading must count in its period's statement, and the released algorithms count the first value in a reading batch.
 So no fix is possible for a true value that arrives after that seal. An early value also stands if it found the set full, or if it left a set of
 over 262,144 before the true one arrived. Removing those bounds needs a set on disk: 90,000 batteries that are an hour ahead have 324 million.
 
 **Tests.** `EarlyReadingTest.journalsATrueValueThatArrivesAsBacklog`, and in `MeteringTest` `firstBacklogValueReplacesAnEarlyOne`,
-`releasesEarlyReadingsBeforeTheirCutOnlyIfManyWait` and `longLeadsLeaveRoomForAShortOne`. The second half of the last, and
-`EarlyReadingTest.journalsATrueValueThatArrivesAfterTheSeal`, are expected to fail. With a Paho hub on real processes, the statement had all 15,000 J.
+`releasesEarlyReadingsBeforeTheirCutOnlyIfManyWait` and `longLeadsLeaveRoomForAShortOne`.
+With a Paho hub on real processes, the statement had all 15,000 J.

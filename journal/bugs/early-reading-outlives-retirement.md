@@ -1,6 +1,6 @@
 # An early reading counts although its battery was retired before its second
 
-**Found by** a model that tested early readings. **It is open.**
+**Found by** a model that tested early readings. **It is a limit:** no fix keeps the other promises.
 
 **Symptom.** A battery sent 3,000 J for a second 25 s ahead, and was then retired, or its rating was lowered to 1 kW. The statement counted the
 reading, which would have been refused on time. From `/2` on it is [not eligible](../../docs/spec/algorithms.md#readings): on real processes the statement had
@@ -29,4 +29,4 @@ Delaying the fleet change would let a battery postpone its own retirement. The r
 
 An MQTT.js battery with one deferred reading had not subscribed again 38 s after a lost link. The deferred value also displaced the true one again, and early readings hid a shared certificate. Those results are worse than a counted reading that earns nothing.
 
-**Test.** `EarlyReadingTest.refusesAnEarlyReadingThatALaterFleetChangeMakesInvalid` is expected to fail.
+**Test.** `EarlyReadingTest.keepsAnAcknowledgedEarlyReadingThatALaterFleetChangeMakesInvalid`.

@@ -216,7 +216,11 @@ public final class DeduplicationBenchmark implements Callable<Integer> {
         VersionedCodec.of(MeteringStateMachine.Snapshot.class)
             .encode(
                 new MeteringStateMachine.Snapshot(
-                    readings.copyResidentSet().encode(), new byte[0], store.getFiles(), List.of()))
+                    readings.copyResidentSet().encode(),
+                    new byte[0],
+                    store.getFiles(),
+                    List.of(),
+                    new long[0]))
             .length;
     System.gc();
     System.out.printf(

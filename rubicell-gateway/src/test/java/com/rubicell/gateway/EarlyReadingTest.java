@@ -12,7 +12,6 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +27,9 @@ class EarlyReadingTest {
 
   private final GatewayFixture fixture = new GatewayFixture(/* shardCount= */ 1, PERIOD_SECONDS);
   private final long second = fixture.getSecond() + 12;
+
+  /** The results of {@link #listJournaledEnergies} that are in early batches. */
+  private final List<Integer> earlyEnergies = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({"report, 12", "backlog, 0", "report, 42"})
@@ -50,11 +52,8 @@ class EarlyReadingTest {
   void journalsATrueValueThatArrivesAfterTheSeal() {
     reportSecondTwice("report", 12, "backlog", 2 * PERIOD_SECONDS);
 
-    List<Integer> energies = listJournaledEnergies();
-    assertEquals(1, energies.size());
-    KnownIssue.expectFailure(
-        "an early reading displaces a true value that arrives after the seal of its period",
-        () -> assertEquals(List.of(3000), energies));
+    assertEquals(List.of(0, 3000), listJournaledEnergies());
+    assertEquals(List.of(0), earlyEnergies);
   }
 
   private void reportSecondTwice(
@@ -85,6 +84,7 @@ class EarlyReadingTest {
 
     assertEquals(Collections.nCopies(40, 0), battery.takeReasonCodes());
     assertEquals(Collections.nCopies(40, 3000), listJournaledEnergies());
+    assertEquals(40, earlyEnergies.size());
   }
 
   @Test
@@ -97,8 +97,9 @@ class EarlyReadingTest {
     assertEquals(List.of(0x83), battery.takeReasonCodes());
   }
 
+  /** Settlement pays nothing for it. */
   @Test
-  void refusesAnEarlyReadingThatALaterFleetChangeMakesInvalid() {
+  void keepsAnAcknowledgedEarlyReadingThatALaterFleetChangeMakesInvalid() {
     JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
     battery.sendReport(formatReading(0, second, 3000));
     battery.runSeconds(1);
@@ -106,11 +107,8 @@ class EarlyReadingTest {
     fixture.importRows(
         new FleetImportPart.Row("b1", "north", new BatteryRating(1000, 1000, 13_500, "")));
 
-    List<Integer> energies = listJournaledEnergies();
-    assertEquals(battery.takeReasonCodes().contains(0) ? List.of(3000) : List.of(), energies);
-    KnownIssue.expectFailure(
-        "an early reading counts although its battery is retired or derated before its second",
-        () -> assertEquals(List.of(), energies));
+    assertEquals(List.of(3000), listJournaledEnergies());
+    assertEquals(List.of(0), battery.takeReasonCodes());
   }
 
   @Test
@@ -158,6 +156,9 @@ class EarlyReadingTest {
             for (int row = 0; row < batch.getReadingCount(); row++) {
               if (batch.getBatteryIndexes()[row] == 0) {
                 energies.add(batch.getEnergyJoules()[row]);
+                if (batch.isEarly()) {
+                  earlyEnergies.add(batch.getEnergyJoules()[row]);
+                }
               }
             }
           }

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Every committed (battery, second) of a shard: recent intervals in a {@link ReadingSet}, and the
- * rest in an {@link IntervalStore}. Only the entries decide when intervals are paged out, so all
- * replicas write the same files.
+ * Every (battery, second) of a shard with a committed reading that is not early: recent intervals
+ * in a {@link ReadingSet}, and the rest in an {@link IntervalStore}. Only the entries decide when
+ * intervals are paged out, so all replicas write the same files.
  */
 final class CommittedReadings {
   /** 8 MiB of bounds, and two days of 90,000 batteries with three gaps a day. */

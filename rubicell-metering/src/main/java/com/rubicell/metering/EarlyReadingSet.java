@@ -1,12 +1,19 @@
 package com.rubicell.metering;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's committed early readings that have yet to enter a reading batch, oldest first. */
+/**
+ * A shard's committed early readings that have yet to enter a reading batch, oldest first.
+ *
+ * <p>Algorithms without the baseline rule count the first reading in a batch, so only this wait
+ * lets a true value win under them. The others rank readings, and depend neither on it nor on its
+ * limits.
+ */
 final class EarlyReadingSet {
   /** About 40 MB of heap, and 13 MB of a snapshot. */
   static final int MAX_READING_COUNT = 1 << 19;
@@ -56,7 +63,9 @@ final class EarlyReadingSet {
                     reading.second(),
                     reading.energyJoules(),
                     reading.instructionIndex()));
-    return columns.createUpload(/* uploadId= */ 0, /* backlog= */ true, new long[0]);
+    var earlyRows = new BitSet();
+    earlyRows.set(0, columns.getReadingCount());
+    return columns.createUpload(/* uploadId= */ 0, /* backlog= */ true, earlyRows.toLongArray());
   }
 
   List<EarlyReading> captureSnapshot() {

@@ -24,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  * leader can deduplicate at once. The leader also accepts uploads and answers cut requests.
  */
 public final class MeteringStateMachine implements StateMachine {
-  /** The encoded {@link ReadingSet} and {@link PeriodIndex}, and the paged-out intervals. */
+  /**
+   * The encoded {@link ReadingSet} and {@link PeriodIndex}, and the paged-out intervals.
+   *
+   * @param batchedEarlyWords the words of the {@link ReadingSet} of the early batches
+   */
   public record Snapshot(
       byte[] readings,
       byte[] periods,
       @Since(2) List<IntervalFile> files,
-      @Since(3) List<EarlyReading> earlyReadings) {}
+      @Since(3) List<EarlyReading> earlyReadings,
+      @Since(6) long[] batchedEarlyWords) {}
 
   private final Environment environment;
   private final ReplicatedJournal journal;
@@ -38,6 +43,13 @@ public final class MeteringStateMachine implements StateMachine {
   private final EarlyReadingSet earlyReadings = new EarlyReadingSet();
   private final IntervalStore store;
   private final CommittedReadings committedReadings;
+
+  /**
+   * The readings in early batches. They are not paged out, since a copy is early only until its
+   * second, and settlement drops one that this set has forgotten.
+   */
+  private ReadingSet batchedEarlyReadings = new ReadingSet();
+
   private PeriodIndex periodIndex = new PeriodIndex();
   private @Nullable EntryHeader lastAppliedHeader;
   private @Nullable ShardLeader leader;
@@ -102,12 +114,7 @@ public final class MeteringStateMachine implements StateMachine {
   public void applyEntry(Entry entry) {
     EntryHeader header = entry.header();
     if (header.type() == ReadingBatch.ENTRY_TYPE) {
-      batch.decode(entry.payload(), periodSeconds);
-      long periodStartSecond = header.period() * periodSeconds;
-      for (int row = 0; row < batch.getReadingCount(); row++) {
-        committedReadings.addReading(
-            batch.getBatteryIndexes()[row], periodStartSecond + batch.getSecondOffsets()[row]);
-      }
+      applyBatch(entry);
     } else if (header.type() == EarlyReadingChange.ENTRY_TYPE) {
       earlyReadings.applyChange(EarlyReadingChange.decode(entry.payload()));
     }
@@ -122,6 +129,21 @@ public final class MeteringStateMachine implements StateMachine {
     }
   }
 
+  private void applyBatch(Entry entry) {
+    batch.decode(entry.payload(), periodSeconds);
+    long periodStartSecond = entry.header().period() * periodSeconds;
+    for (int row = 0; row < batch.getReadingCount(); row++) {
+      int batteryIndex = batch.getBatteryIndexes()[row];
+      long second = periodStartSecond + batch.getSecondOffsets()[row];
+      if (batch.isEarly()) {
+        batchedEarlyReadings.addReading(batteryIndex, second);
+      } else {
+        committedReadings.addReading(batteryIndex, second);
+      }
+    }
+    batchedEarlyReadings.discardClosedIntervalsIfFull();
+  }
+
   @Override
   public void handleLeadershipGained(long term) {
     // The log holds no unapplied entry, so the committed readings are all that it contains.
@@ -130,6 +152,7 @@ public final class MeteringStateMachine implements StateMachine {
             environment,
             journal,
             earlyReadings,
+            batchedEarlyReadings.createCopy(),
             periodSeconds,
             store,
             committedReadings.copyResidentSet(),
@@ -150,9 +173,11 @@ public final class MeteringStateMachine implements StateMachine {
     List<IntervalFile> files = store.getFiles();
     byte[] periods = periodIndex.encode();
     List<EarlyReading> early = earlyReadings.captureSnapshot();
+    ReadingSet batchedEarly = batchedEarlyReadings.createCopy();
     return () ->
         VersionedCodec.of(Snapshot.class)
-            .encode(new Snapshot(readings.encode(), periods, files, early));
+            .encode(
+                new Snapshot(readings.encode(), periods, files, early, batchedEarly.encodeWords()));
   }
 
   @Override
@@ -161,6 +186,7 @@ public final class MeteringStateMachine implements StateMachine {
     committedReadings.restoreState(lastHeader.timeMillis(), ReadingSet.decode(snapshot.readings()));
     store.restoreFiles(snapshot.files());
     earlyReadings.restoreSnapshot(snapshot.earlyReadings());
+    batchedEarlyReadings = ReadingSet.decodeWords(snapshot.batchedEarlyWords());
     periodIndex = PeriodIndex.decode(snapshot.periods());
     lastAppliedHeader = lastHeader;
   }

@@ -65,6 +65,23 @@ final class ReadingSet {
     return array == null || second >= array[FIRST_RESIDENT_SECOND];
   }
 
+  boolean containsReading(int batteryIndex, long second) {
+    long[] array = batteryIndex < arrayByBattery.length ? arrayByBattery[batteryIndex] : null;
+    return array != null && findBoundAbove(array, second) % 2 == 1;
+  }
+
+  /** Returns the position of the first bound above second. It is odd if that ends an interval. */
+  private static int findBoundAbove(long[] array, long second) {
+    return Math.abs(Arrays.binarySearch(array, FIRST_BOUND, (int) array[SIZE], second) + 1);
+  }
+
+  /** Bounds the memory of a set that may forget pairs. Keeps each battery's newest interval. */
+  void discardClosedIntervalsIfFull() {
+    if (gapCount >= CommittedReadings.DEFAULT_MAX_GAP_COUNT || hasOversizedBattery()) {
+      removeClosedIntervals(_ -> {});
+    }
+  }
+
   /** Adds a pair, and returns false if it was present. {@code second} must not be negative. */
   boolean addReading(int batteryIndex, long second) {
     long[] array = getWritableArray(batteryIndex);
@@ -73,8 +90,7 @@ final class ReadingSet {
       array[size - 1]++;
       return true;
     }
-    // The position of the first bound above second. It is odd if that bound ends an interval.
-    int position = Math.abs(Arrays.binarySearch(array, FIRST_BOUND, size, second) + 1);
+    int position = findBoundAbove(array, second);
     if (position % 2 == 1) {
       return false;
     }
@@ -126,6 +142,11 @@ final class ReadingSet {
   }
 
   byte[] encode() {
+    return RecordCodec.of(Snapshot.class)
+        .encode(new Snapshot(Snapshot.FORMAT_VERSION, encodeWords()));
+  }
+
+  long[] encodeWords() {
     var words = new LongArrayList();
     for (int batteryIndex = 0; batteryIndex < arrayByBattery.length; batteryIndex++) {
       long[] array = arrayByBattery[batteryIndex];
@@ -134,8 +155,7 @@ final class ReadingSet {
         words.addElements(words.size(), array, 0, (int) array[SIZE]);
       }
     }
-    return RecordCodec.of(Snapshot.class)
-        .encode(new Snapshot(Snapshot.FORMAT_VERSION, words.toLongArray()));
+    return words.toLongArray();
   }
 
   static ReadingSet decode(byte[] bytes) {

@@ -69,6 +69,11 @@ public record ReadingUpload(
         batteryIndexes[row], seconds[row], energyJoules[row], instructionIndexes[row]);
   }
 
+  boolean isEarly(int row) {
+    int word = row / Long.SIZE;
+    return word < earlyRows.length && (earlyRows[word] & (1L << (row % Long.SIZE))) != 0;
+  }
+
   int getReadingCount() {
     return batteryIndexes.length;
   }

@@ -4,7 +4,6 @@ import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.reading.ReadingBatch;
-import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -13,8 +12,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,13 +29,14 @@ import org.jspecify.annotations.Nullable;
  * Deduplicates and appends readings during one term of a shard's leader.
  *
  * <p>{@code acceptedReadings} and the {@link IntervalStore} together hold exactly the readings that
- * are committed, appended in this term or in the open batch. The set is discarded with the term,
- * because a later leader may discard this term's tail. An upload is answered only when everything
- * accepted up to and including it is committed, so a duplicate is never acknowledged before its
- * original.
+ * are not early and are committed, appended in this term or in the open batch. {@code
+ * batchedEarlyReadings} does the same for early batches, so each rank has its own first value. Each
+ * set is discarded with the term, because a later leader may discard this term's tail. An upload is
+ * answered only when everything accepted up to and including it is committed, so a duplicate is
+ * never acknowledged before its original.
  *
- * <p>An {@link EarlyReading} is committed to the {@link EarlyReadingSet} instead. The leader later
- * uploads it to itself, and so drops it as a duplicate if a value that is not early has arrived.
+ * <p>An {@link EarlyReading} is first committed to the {@link EarlyReadingSet}, if that has room.
+ * The leader later uploads it to itself, and so drops it if a value that is not early has arrived.
  */
 final class ShardLeader {
   /** A longer delay gives denser battery indexes, and so fewer bytes for each reading. */
@@ -71,7 +69,11 @@ final class ShardLeader {
   private record Response(NodeId gateway, UploadCommitted message) {}
 
   private record AppendedBatch(
-      long lastIndex, long[] readingKeys, int earlyReadingCount, List<Response> responses) {}
+      long lastIndex,
+      long[] readingKeys,
+      int batchedCount,
+      int earlyReadingCount,
+      List<Response> responses) {}
 
   private record UploadKey(NodeId gateway, long uploadId) {}
 
@@ -81,16 +83,15 @@ final class ShardLeader {
 
   private final Environment environment;
   private final ReplicatedJournal journal;
-  private final int periodSeconds;
   private final long startNanos;
   private final IntervalStore store;
-  private final Long2ObjectMap<ReadingBatchBuilder> builderByPeriod =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final OpenBatches openBatches;
   private final List<Response> openResponses = new ArrayList<>();
   private final Queue<AppendedBatch> appendedBatches = new ArrayDeque<>();
   private final LongArrayList openKeys = new LongArrayList();
   private final Set<UploadKey> uploadsInSearch = new HashSet<>();
   private final EarlyReadingSet earlyReadings;
+  private final ReadingSet batchedEarlyReadings;
   private final List<EarlyReading> openEarlyReadings = new ArrayList<>();
   private final List<EarlyReading> openRemovals = new ArrayList<>();
   private final Int2ObjectMap<NodeId> repeatingGatewayByBattery = new Int2ObjectOpenHashMap<>();
@@ -112,6 +113,7 @@ final class ShardLeader {
       Environment environment,
       ReplicatedJournal journal,
       EarlyReadingSet earlyReadings,
+      ReadingSet batchedEarlyReadings,
       int periodSeconds,
       IntervalStore store,
       ReadingSet acceptedReadings,
@@ -119,7 +121,8 @@ final class ShardLeader {
     this.environment = environment;
     this.journal = journal;
     this.earlyReadings = earlyReadings;
-    this.periodSeconds = periodSeconds;
+    this.batchedEarlyReadings = batchedEarlyReadings;
+    this.openBatches = new OpenBatches(periodSeconds);
     this.startNanos = environment.getMonotonicNanos();
     this.acceptedReadings = acceptedReadings;
     this.store = store;
@@ -159,24 +162,26 @@ final class ShardLeader {
   private void acceptUpload(NodeId gateway, ReadingUpload upload) {
     restoreUncommittedReadings();
     var duplicateRows = new BitSet();
-    BitSet earlyRows = BitSet.valueOf(upload.earlyRows());
+    boolean isRelease = gateway.equals(environment.getNodeId());
     var pagedRows = new IntArrayList();
     for (int row : upload.listRowsInProcessingOrder()) {
       int batteryIndex = upload.batteryIndexes()[row];
-      boolean isWaiting = earlyReadings.findReading(batteryIndex, upload.seconds()[row]) != null;
+      long second = upload.seconds()[row];
+      boolean isNewEarly = upload.isEarly(row) && !isRelease;
+      boolean hasEarlyValue =
+          earlyReadings.findReading(batteryIndex, second) != null
+              || batchedEarlyReadings.containsReading(batteryIndex, second);
       if (!upload.backlog()
-          && detectOtherSource(
-              gateway, batteryIndex, upload.seconds()[row], earlyRows.get(row), isWaiting)) {
+          && detectOtherSource(gateway, batteryIndex, second, isNewEarly, hasEarlyValue)) {
         duplicateRows.set(row);
       }
-      if (earlyRows.get(row) && isWaiting) {
+      if (isNewEarly && hasEarlyValue) {
         continue;
       }
-      if (earlyRows.get(row) && hasEarlyCapacity(upload.seconds()[row])) {
+      if (isNewEarly && hasEarlyCapacity(second)) {
         openEarlyReadings.add(upload.createEarlyReading(row));
         uncommittedEarlyCount++;
-      } else if (!acceptedReadings.isResident(
-          upload.batteryIndexes()[row], upload.seconds()[row])) {
+      } else if (!acceptedReadings.isResident(batteryIndex, second)) {
         duplicateRows.clear(row); // finishSearch drops the rows that are set.
         pagedRows.add(row);
       } else if (!acceptReading(upload, row)) {
@@ -209,12 +214,12 @@ final class ShardLeader {
    * early readings.
    */
   private boolean detectOtherSource(
-      NodeId gateway, int batteryIndex, long second, boolean isEarly, boolean isWaiting) {
+      NodeId gateway, int batteryIndex, long second, boolean isEarly, boolean hasEarlyValue) {
     NodeId repeatingGateway = isEarly ? repeatingGatewayByBattery.remove(batteryIndex) : null;
     // The first copy may be uncommitted.
     boolean repeatsLastSecond =
         isEarly && lastEarlySecondByBattery.put(batteryIndex, second) == second;
-    if (isWaiting || repeatsLastSecond) {
+    if (hasEarlyValue || repeatsLastSecond) {
       repeatingGatewayByBattery.put(batteryIndex, gateway);
     }
     return repeatingGateway != null && !repeatingGateway.equals(gateway);
@@ -304,7 +309,7 @@ final class ShardLeader {
   }
 
   private void appendWhenDue(ReadingUpload upload) {
-    if (openKeys.size() + openEarlyReadings.size() >= MAX_BATCH_READINGS) {
+    if (openBatches.getReadingCount() + openEarlyReadings.size() >= MAX_BATCH_READINGS) {
       appendBatch();
     } else {
       boolean isCatchingUp = environment.getMonotonicNanos() - startNanos < CATCH_UP_NANOS;
@@ -320,21 +325,21 @@ final class ShardLeader {
     }
   }
 
-  /** Adds a reading to the open batch, unless it is in {@code acceptedReadings}. */
+  /** Adds a reading to an open batch, unless one of at least its rank has been accepted. */
   private boolean acceptReading(ReadingUpload upload, int row) {
+    int batteryIndex = upload.batteryIndexes()[row];
     long second = upload.seconds()[row];
-    if (!acceptedReadings.addReading(upload.batteryIndexes()[row], second)) {
+    if (upload.isEarly(row)) {
+      if (acceptedReadings.containsReading(batteryIndex, second)
+          || !batchedEarlyReadings.addReading(batteryIndex, second)) {
+        return false;
+      }
+    } else if (acceptedReadings.addReading(batteryIndex, second)) {
+      openKeys.add(upload.getKey(row));
+    } else {
       return false;
     }
-    long period = second / periodSeconds;
-    builderByPeriod
-        .computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
-        .addReading(
-            upload.batteryIndexes()[row],
-            (int) (second - period * periodSeconds),
-            upload.energyJoules()[row],
-            upload.instructionIndexes()[row]);
-    openKeys.add(upload.getKey(row));
+    openBatches.addReading(upload, row);
     uncommittedReadingCount++;
     return true;
   }
@@ -350,17 +355,18 @@ final class ShardLeader {
 
   private void appendBatch() {
     cancelAppendTimer();
-    for (Long2ObjectMap.Entry<ReadingBatchBuilder> entry : builderByPeriod.long2ObjectEntrySet()) {
-      journal.append(ReadingBatch.ENTRY_TYPE, entry.getLongKey(), entry.getValue().encode());
-    }
+    int batchedCount = openBatches.getReadingCount();
+    openBatches.drainBatches(
+        (payload, period) -> journal.append(ReadingBatch.ENTRY_TYPE, period, payload));
+    batchedEarlyReadings.discardClosedIntervalsIfFull();
     appendEarlyReadingChange();
     appendedBatches.add(
         new AppendedBatch(
             journal.getNextIndex() - 1,
             openKeys.toLongArray(),
+            batchedCount,
             openEarlyReadings.size(),
             List.copyOf(openResponses)));
-    builderByPeriod.clear();
     openResponses.clear();
     openKeys.clear();
     openEarlyReadings.clear();
@@ -385,7 +391,7 @@ final class ShardLeader {
     while (!appendedBatches.isEmpty() && appendedBatches.element().lastIndex() <= appliedIndex) {
       restoreUncommittedReadings();
       AppendedBatch batch = appendedBatches.remove();
-      uncommittedReadingCount -= batch.readingKeys().length;
+      uncommittedReadingCount -= batch.batchedCount();
       uncommittedEarlyCount -= batch.earlyReadingCount();
       batch
           .responses()

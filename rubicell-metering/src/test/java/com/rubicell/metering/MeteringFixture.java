@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Two real shards and one uploader. A battery's shard is its index modulo 2. */
 final class MeteringFixture implements EnrolmentView, UploadListener {
@@ -130,12 +131,16 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   }
 
   List<Reading> readJournal(int shard) {
+    return readBatches(shard, _ -> true);
+  }
+
+  List<Reading> readBatches(int shard, Predicate<ReadingBatch> filter) {
     List<Reading> readings = new ArrayList<>();
     var batch = new ReadingBatch();
     for (Entry entry : readEntries(shard)) {
       if (entry.header().type() == ReadingBatch.ENTRY_TYPE) {
         batch.decode(entry.payload(), PERIOD_SECONDS);
-        for (int row = 0; row < batch.getReadingCount(); row++) {
+        for (int row = 0; filter.test(batch) && row < batch.getReadingCount(); row++) {
           long second = entry.header().period() * PERIOD_SECONDS + batch.getSecondOffsets()[row];
           readings.add(
               new Reading(batch.getBatteryIndexes()[row], second, batch.getEnergyJoules()[row]));

@@ -10,11 +10,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.metering.MeteringFixture.Reading;
 import com.rubicell.metering.UploadStatistics.BatteryCount;
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.testkit.NetworkConditions;
 import com.rubicell.testkit.SimulatedNetwork;
 import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
@@ -244,10 +244,57 @@ class MeteringTest {
     fillEarlyReadingSet();
 
     assertEquals(List.of(3000), reportSecondTwice(START_SECOND + 100));
-    List<Integer> energies = reportSecondTwice(START_SECOND + 3600);
-    KnownIssue.expectFailure(
-        "an early reading displaces the true value once its shard holds too many early ones",
-        () -> assertEquals(List.of(3000), energies));
+  }
+
+  @Test
+  void journalsTheTrueValueOfAnEarlyReadingThatCouldNotWait() {
+    fillEarlyReadingSet();
+    long second = START_SECOND + 3600;
+
+    assertEquals(List.of(0, 3000), reportSecondTwice(second));
+    assertEquals(
+        List.of(new Reading(32, second, 0)), fixture.readBatches(0, ReadingBatch::isEarly));
+  }
+
+  @Test
+  void journalsTheFirstValueOfEachRankAfterACutAndARestart() {
+    List<Reading> early = createReadings(0, START_SECOND + 10, 40_000);
+    long endSecond = early.getLast().second() + 1;
+    fixture.lastDueSecond = START_SECOND;
+    fixture.commitReadings(early);
+    requestCut(endSecond);
+    fixture.commitReadings(createReadings(2, START_SECOND - 50_000, 50_000));
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    fixture.restartAllReplicas();
+    var trueValue = new Reading(0, START_SECOND + 10, 4999);
+
+    fixture.commitReadings(List.of(new Reading(0, START_SECOND + 11, 1)));
+    requestCut(endSecond);
+    fixture.lastDueSecond = trueValue.second();
+    fixture.commitReadings(List.of(trueValue));
+    fixture.commitReadings(List.of(new Reading(0, trueValue.second(), 2)));
+
+    assertEquals(early, fixture.readBatches(0, ReadingBatch::isEarly));
+    assertEquals(
+        List.of(trueValue),
+        fixture.readBatches(0, batch -> !batch.isEarly() && batch.getBatteryIndexes()[0] == 0));
+  }
+
+  @Test
+  void dropsAnEarlyReadingWhoseTrueValueIsPagedOut() {
+    var trueValue = new Reading(0, START_SECOND + 10, 4999);
+    fixture.lastDueSecond = START_SECOND;
+    fixture.commitReadings(List.of(new Reading(0, trueValue.second(), 0)));
+    fixture.lastDueSecond = Long.MAX_VALUE;
+    List<Reading> readingsWithGaps =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Reading(0, trueValue.second() + 2L * i, 4999))
+            .toList();
+    fixture.commitReadings(readingsWithGaps);
+
+    requestCut(trueValue.second() + 1);
+
+    assertEquals(readingsWithGaps, fixture.readJournal(0));
   }
 
   @Test
@@ -285,6 +332,7 @@ class MeteringTest {
     fillEarlyReadingSet();
     List<Reading> excess = createReadings(32, START_SECOND + 3600, 1);
 
+    fixture.commitReadings(excess);
     fixture.commitReadings(excess);
 
     assertEquals(excess, fixture.readJournal(0));

@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Checks that the metering journals hold each acknowledged reading once, and nothing invented. */
+/**
+ * Checks that the metering journals hold each acknowledged reading, at most one value of each rank,
+ * and nothing invented.
+ */
 final class ReadingChecker {
   private record ReadingKey(String batteryId, long second) {}
 
@@ -28,8 +31,11 @@ final class ReadingChecker {
   private final Set<Reading> replacementReadings = new HashSet<>();
   private final Map<Integer, Long> cutIndexByJournal = new HashMap<>();
 
-  /** The index of the reading batch that holds each committed reading. */
+  /** The index of the first reading batch that holds each committed reading. */
   private final Map<ReadingKey, Long> batchIndexByKey = new HashMap<>();
+
+  /** The readings in batches that are not early. */
+  private final Set<ReadingKey> finalKeys = new HashSet<>();
 
   /** The first entry of each early reading. */
   private final Map<ReadingKey, EntryHeader> earlyHeaderByKey = new LinkedHashMap<>();
@@ -58,12 +64,12 @@ final class ReadingChecker {
   }
 
   /**
-   * Records a second value of an acknowledged reading. Only a batch may hold it, in place of an
-   * early one.
+   * Records a second value of an acknowledged reading. Only a batch that is not early may hold it,
+   * and only if the acknowledged value was early.
    */
   void recordAlteredCopy(Reading copy) {
     var key = new ReadingKey(copy.batteryId(), copy.second());
-    if (earlyHeaderByKey.containsKey(key) && !batchIndexByKey.containsKey(key)) {
+    if (earlyHeaderByKey.containsKey(key) && !finalKeys.contains(key)) {
       replacementReadings.add(copy);
     }
   }
@@ -90,6 +96,11 @@ final class ReadingChecker {
         () -> key + " was acknowledged, but is not committed");
   }
 
+  boolean isEarlyBatch(Entry entry) {
+    batch.decode(entry.payload(), context.settings().periodSeconds());
+    return batch.isEarly();
+  }
+
   List<Reading> decodeReadings(Entry entry) {
     int periodSeconds = context.settings().periodSeconds();
     batch.decode(entry.payload(), periodSeconds);
@@ -108,12 +119,16 @@ final class ReadingChecker {
   }
 
   private void checkCommittedBatch(Entry entry) {
+    boolean isEarly = isEarlyBatch(entry);
     for (Reading reading : decodeReadings(entry)) {
       var key = new ReadingKey(reading.batteryId(), reading.second());
+      boolean isFirst = batchIndexByKey.putIfAbsent(key, entry.header().index()) == null;
       Check.P3_READING.require(
-          batchIndexByKey.put(key, entry.header().index()) == null,
-          () -> reading + " is committed twice");
-      if (replacementReadings.contains(reading)) {
+          isEarly ? isFirst : finalKeys.add(key), () -> reading + " is committed twice");
+      if (!isFirst) {
+        context.statistics().incrementCount("early readings outranked after their batch");
+      }
+      if (!isEarly && replacementReadings.contains(reading)) {
         context.statistics().incrementCount("early readings replaced");
       } else {
         checkValue(reading);

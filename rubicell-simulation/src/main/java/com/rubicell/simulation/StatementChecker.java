@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
@@ -28,6 +29,10 @@ import org.apache.commons.io.file.PathUtils;
  * last revision from its bundle.
  */
 final class StatementChecker {
+  /** Under the other algorithms, the first reading in a batch counts even if it is early. */
+  private static final Set<String> RANKING_ALGORITHMS =
+      Set.of("pay-as-instructed/4", "gb-balancing/3");
+
   private record Totals(long readingCount, long joules) {
     static final Totals ZERO = new Totals(0, 0);
 
@@ -36,9 +41,16 @@ final class StatementChecker {
     }
   }
 
+  private record ReadingKey(String batteryId, long second) {}
+
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final Map<Long, Totals> sealedTotalsByPeriod = new HashMap<>();
+  private final Map<ReadingKey, Reading> sealedEarlyReadings = new HashMap<>();
+
+  /** What a period's totals gain if the values that outrank early ones count instead. */
+  private final Map<Long, Totals> replacementTotalsByPeriod = new HashMap<>();
+
   private final Map<Long, SettledStatement> latestByPeriod = new TreeMap<>();
 
   StatementChecker(RunContext context, SimulatedCluster cluster) {
@@ -90,13 +102,7 @@ final class StatementChecker {
     seal.cuts().stream()
         .flatMap(cut -> cluster.sealChecker.getRange(seal, cut).stream())
         .filter(entry -> entry.header().type() == ReadingBatch.ENTRY_TYPE)
-        .flatMap(entry -> cluster.readingChecker.decodeReadings(entry).stream())
-        .forEach(
-            reading ->
-                sealedTotalsByPeriod.merge(
-                    reading.second() / context.settings().periodSeconds(),
-                    new Totals(1, reading.energyJoules()),
-                    Totals::add));
+        .forEach(this::addSealedBatch);
     PreparedSeal prepared = settlement.prepareSeal(seal.number());
     for (long period = seal.firstClosedPeriod(); period <= seal.lastClosedPeriod(); period++) {
       recordRevision(settlement.settlePeriod(seal.number(), period));
@@ -112,7 +118,13 @@ final class StatementChecker {
             return; // Its revision may be deferred. A run with such periods requests it for the
             // last seal.
           }
-          Totals expected = sealedTotalsByPeriod.getOrDefault(period, Totals.ZERO);
+          Totals expected =
+              sealedTotalsByPeriod
+                  .getOrDefault(period, Totals.ZERO)
+                  .add(
+                      RANKING_ALGORITHMS.contains(latest.statement().ruleset().version())
+                          ? replacementTotalsByPeriod.getOrDefault(period, Totals.ZERO)
+                          : Totals.ZERO);
           var actual =
               new Totals(
                   latest.statement().readings().counted(), latest.statement().energy().meteredJ());
@@ -128,6 +140,22 @@ final class StatementChecker {
                       + ", but has "
                       + actual);
         });
+  }
+
+  private void addSealedBatch(Entry entry) {
+    boolean isEarly = cluster.readingChecker.isEarlyBatch(entry);
+    long period = entry.header().period();
+    for (Reading reading : cluster.readingChecker.decodeReadings(entry)) {
+      var key = new ReadingKey(reading.batteryId(), reading.second());
+      Reading early =
+          isEarly ? sealedEarlyReadings.put(key, reading) : sealedEarlyReadings.remove(key);
+      if (early == null) {
+        sealedTotalsByPeriod.merge(period, new Totals(1, reading.energyJoules()), Totals::add);
+      } else {
+        replacementTotalsByPeriod.merge(
+            period, new Totals(0, reading.energyJoules() - early.energyJoules()), Totals::add);
+      }
+    }
   }
 
   private void recordRevision(SettledStatement settled) {

@@ -86,7 +86,10 @@ final class ShardTail {
     return builder.getReadingCount() == 0
         ? JournalRebuilder.annulEntry(entry)
         : JournalRebuilder.replacePayload(
-            entry, ReadingBatch.ENTRY_TYPE, entry.header().period(), builder.encode());
+            entry,
+            ReadingBatch.ENTRY_TYPE,
+            entry.header().period(),
+            batch.isEarly() ? builder.encodeEarly() : builder.encode());
   }
 
   long getDiscardedReadingCount() {

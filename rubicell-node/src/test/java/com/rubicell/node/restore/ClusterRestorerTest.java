@@ -24,6 +24,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
@@ -414,6 +415,24 @@ class ClusterRestorerTest extends RestoreFixture {
     assertEquals(
         List.of(kept),
         EarlyReadingChange.decode(readLog("metering-0-1").getFirst().payload()).added());
+  }
+
+  @Test
+  void keepsTheRankOfABatchFromWhichItDiscardsReadings() throws IOException {
+    var builder = new ReadingBatchBuilder();
+    builder.addReading(0, 0, 100, 0);
+    builder.addReading(1, 0, 100, 0);
+    long period = settings.settlementStartSecond() / settings.periodSeconds();
+    appendEntry(shardLog, SHARD, 1, ReadingBatch.ENTRY_TYPE, period, builder.encodeEarly());
+    writeReplica("dispatch-0", dispatchLog, 2);
+    writeReplica("metering-0-0", shardLog, 1);
+
+    createRestorer(false).restoreCluster();
+
+    var batch = new ReadingBatch();
+    batch.decode(readLog("metering-0-1").getFirst().payload(), settings.periodSeconds());
+    assertEquals(1, batch.getReadingCount());
+    assertTrue(batch.isEarly());
   }
 
   @Test

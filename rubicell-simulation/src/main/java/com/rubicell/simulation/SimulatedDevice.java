@@ -2,6 +2,7 @@ package com.rubicell.simulation;
 
 import com.rubicell.client.battery.BatteryClient;
 import com.rubicell.client.battery.BatteryClientOptions;
+import com.rubicell.client.battery.ReadingOutbox;
 import com.rubicell.loadtest.field.LinkModel;
 import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.mqtt.ByteStream;
@@ -66,6 +67,7 @@ final class SimulatedDevice {
             cluster.clientEventLoop,
             options,
             batteries,
+            ReadingOutbox.useMemoryOnly(),
             failure -> context.traceEvent(() -> failure),
             context.getRandom());
     client.connect();

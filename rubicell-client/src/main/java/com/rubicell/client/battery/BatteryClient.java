@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one battery, or the batteries of one hub, connected to a cluster. It reports every second,
- * confirms setpoints, holds readings in memory until they are committed, and changes gateway after
- * a failure. Call every method on its event loop.
+ * confirms setpoints, holds readings in an outbox until they are committed, and changes gateway
+ * after a failure. Call every method on its event loop.
  *
  * <p>It later returns to its preferred gateway. The two connections overlap, so its batteries stay
  * available throughout.
@@ -69,6 +69,7 @@ public final class BatteryClient {
   private final List<BatteryDevice> devices;
   private final Consumer<String> failureListener;
   private final ReadingStore store;
+  private final @Nullable OutboxRecorder recorder;
   private final GatewaySelector selector;
   private final boolean isHub;
   private final RandomGenerator random;
@@ -103,15 +104,18 @@ public final class BatteryClient {
    * Creates a client that is not yet connected.
    *
    * @param devices the batteries, whose positions in the list are their slots
+   * @param outbox keeps the unacknowledged readings. Those of an earlier client are sent for their
+   *     own batteries, in whatever order {@code devices} now has them.
    * @param failureListener receives a description of each failed connection, rejected message,
-   *     invalid status and exception of a device
+   *     invalid status, exception of a device and failure of the outbox
    */
   public BatteryClient(
       EventLoop eventLoop,
       BatteryClientOptions options,
       List<? extends BatteryDevice> devices,
+      ReadingOutbox outbox,
       Consumer<String> failureListener) {
-    this(eventLoop, options, devices, failureListener, new SplittableRandom());
+    this(eventLoop, options, devices, outbox, failureListener, new SplittableRandom());
   }
 
   /** Creates a client that draws its report phase, backoffs and gateways from {@code random}. */
@@ -119,6 +123,7 @@ public final class BatteryClient {
       EventLoop eventLoop,
       BatteryClientOptions options,
       List<? extends BatteryDevice> devices,
+      ReadingOutbox outbox,
       Consumer<String> failureListener,
       RandomGenerator random) {
     isHub = options.identity().role() == AccessRole.HUB;
@@ -144,6 +149,17 @@ public final class BatteryClient {
     this.random = random;
     this.phaseMillis = random.nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
     this.store = new ReadingStore(this.devices);
+    this.recorder =
+        switch (outbox) {
+          case ReadingOutbox.MemoryOnly _ -> null;
+          case DirectoryOutbox directory ->
+              new OutboxRecorder(
+                  directory,
+                  store,
+                  devices.size(),
+                  slot -> isHub ? this.devices.get(slot).getBatteryId() : options.identity().name(),
+                  failure -> failureListener.accept(options.identity() + ": " + failure));
+        };
   }
 
   /** Connects to the preferred gateway, and stays connected to some gateway from then on. */
@@ -175,10 +191,13 @@ public final class BatteryClient {
     }
   }
 
-  /** Disconnects and stops collecting readings. */
+  /** Disconnects and stops collecting readings. The outbox stays open. */
   public void close() {
     isClosed = true;
     disconnect();
+    if (recorder != null) {
+      recorder.rewriteOutbox();
+    }
   }
 
   /**
@@ -190,15 +209,21 @@ public final class BatteryClient {
   }
 
   /**
-   * Queues a reading for the next report.
+   * Queues a reading for the next report, and starts to write it to the outbox.
    *
-   * @return false if the slot's backlog is full, so that the caller must keep the reading
+   * @return false if the slot's backlog is full or the outbox is closed, so that the caller must
+   *     keep the reading
    * @throws IllegalArgumentException if {@code slot} has no device, or the protocol cannot carry
    *     {@code second} or {@code instructionIndex}
    */
   public boolean addReading(int slot, long second, int energyJoules, long instructionIndex) {
     Fields.requireRange("slot", slot, 0, devices.size() - 1);
     boolean hasRoom = store.countBacklog(slot) < MAX_BACKLOG_READING_COUNT;
+    if (hasRoom && recorder != null) {
+      var reading = new ReadingQueue();
+      reading.addReading(slot, second, energyJoules, instructionIndex);
+      hasRoom = recorder.recordReadings(slot, reading);
+    }
     if (hasRoom) {
       store.addLiveReading(slot, second, energyJoules, instructionIndex);
     }
@@ -208,7 +233,7 @@ public final class BatteryClient {
   /**
    * Takes the stored readings of one slot out of {@code readings}. They are sent under credit.
    *
-   * @return false, having taken none, if they do not fit the slot's backlog
+   * @return false, having taken none, if they do not fit the slot's backlog or the outbox is closed
    * @throws IllegalArgumentException if {@code slot} has no device, or a reading has another slot
    */
   public boolean addBacklog(int slot, ReadingQueue readings) {
@@ -221,7 +246,8 @@ public final class BatteryClient {
       }
     }
     boolean hasRoom =
-        readings.getReadingCount() <= MAX_BACKLOG_READING_COUNT - store.countBacklog(slot);
+        readings.getReadingCount() <= MAX_BACKLOG_READING_COUNT - store.countBacklog(slot)
+            && (recorder == null || recorder.recordReadings(slot, readings));
     if (hasRoom) {
       store.addBacklog(slot, readings);
       if (connection != null) {
@@ -541,6 +567,9 @@ public final class BatteryClient {
   private void handleTick() {
     if (isClosed) {
       return;
+    }
+    if (recorder != null) {
+      recorder.maintainOutbox();
     }
     failoverDelaySeconds = Math.max(0, failoverDelaySeconds - 1);
     if (connection != null) {

@@ -50,7 +50,10 @@ public interface BatteryDevice {
 
   void handleDetached();
 
-  /** The reading is committed, so the battery may delete any copy of it. */
+  /**
+   * The reading is committed, so the battery may delete any copy of it. After a crash, the outbox
+   * resends recent readings, so this may be called again.
+   */
   void handleReadingAcknowledged(long second, int energyJoules);
 
   void handleReadingRefused(long second, int energyJoules, String reason);

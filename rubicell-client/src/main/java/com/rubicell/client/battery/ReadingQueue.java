@@ -75,19 +75,35 @@ public final class ReadingQueue {
       int[] unused = target.values;
       target.values = values;
       target.firstRow = firstRow;
+      target.readingCount = count;
       values = unused;
     } else {
-      target.reserveCapacity(count);
-      System.arraycopy(
-          values,
-          getOffset(0),
-          target.values,
-          target.getOffset(target.readingCount),
-          STRIDE * count);
+      copyRows(0, count, target);
     }
-    target.readingCount += count;
     readingCount -= count;
     firstRow = readingCount == 0 ? 0 : firstRow + count;
+  }
+
+  /** Adds a copy of every reading to the end of {@code target}. */
+  void copyReadings(ReadingQueue target) {
+    copyRows(0, readingCount, target);
+  }
+
+  void copyRows(int row, int count, ReadingQueue target) {
+    target.reserveCapacity(count);
+    System.arraycopy(
+        values,
+        getOffset(row),
+        target.values,
+        target.getOffset(target.readingCount),
+        STRIDE * count);
+    target.readingCount += count;
+  }
+
+  void setSlots(int slot) {
+    for (int row = 0; row < readingCount; row++) {
+      values[getOffset(row)] = slot;
+    }
   }
 
   private int getOffset(int row) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,30 @@ final class ReadingStore {
   void addBacklog(int slot, ReadingQueue readings) {
     backlogCount += readings.getReadingCount();
     readings.moveReadings(getBacklog(slot), readings.getReadingCount());
+  }
+
+  /** Counts the readings that are live, in the backlog or unacknowledged. */
+  long countReadings() {
+    return liveReadings.getReadingCount()
+        + backlogCount
+        + messagesByPacketId.values().stream().mapToLong(ReadingQueue::getReadingCount).sum();
+  }
+
+  /** Adds a copy of each reading that {@link #countReadings} counts to its slot's target. */
+  void copyReadings(IntFunction<ReadingQueue> targets) {
+    for (int slot = 0; slot < backlogsBySlot.length; slot++) {
+      if (countBacklog(slot) > 0) {
+        getBacklog(slot).copyReadings(targets.apply(slot));
+      }
+    }
+    Consumer<ReadingQueue> copier =
+        readings -> {
+          for (int row = 0; row < readings.getReadingCount(); row++) {
+            readings.copyRows(row, 1, targets.apply(readings.getSlot(row)));
+          }
+        };
+    messagesByPacketId.values().forEach(copier);
+    copier.accept(liveReadings);
   }
 
   boolean hasLiveReadings() {

@@ -18,8 +18,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,6 +31,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +66,7 @@ class BatteryClientTest {
               PayloadFormat.JSON,
               this::openStream),
           List.of(new RecordingDevice()),
+          ReadingOutbox.useMemoryOnly(),
           failures::add);
   private RecordingStream stream;
   private int chargeWattHours = 5000;
@@ -216,6 +220,7 @@ class BatteryClientTest {
                 PayloadFormat.JSON,
                 this::openStream),
             List.of(new RecordingDevice()),
+            ReadingOutbox.useMemoryOnly(),
             failures::add)
         .connect();
     sendTime();
@@ -723,8 +728,39 @@ class BatteryClientTest {
     assertTrue(stream.hasSent("'battery_id':'repaired'"));
   }
 
-  /** Replaces {@link #client} with a hub of two slots. */
+  @Test
+  void resendsItsOutboxForTheSameBatteriesAfterARestartInAnotherOrder(@TempDir Path directory)
+      throws IOException {
+    try (ReadingOutbox outbox = ReadingOutbox.openDirectory(directory)) {
+      batteryIds.addAll(List.of("x", "y", "x", "y"));
+      BatteryClient hub = connectHub(outbox);
+      sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
+      reportBothSlots(hub, 11);
+      sendAcknowledgement(1, 0);
+      assertTrue(hub.addReading(0, 13, 100, 0));
+      runSeconds(1);
+      hub.close();
+    }
+    events.clear();
+
+    try (ReadingOutbox outbox = ReadingOutbox.openDirectory(directory)) {
+      batteryIds.addAll(List.of("y", "x", "y", "x"));
+      connectHub(outbox);
+      sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
+      sendCommand("{'type':'credit','reading_count':10}");
+      sendAcknowledgement(1, 0);
+    }
+
+    assertTrue(stream.hasSent("'slot':1,'second':13"));
+    assertEquals(List.of("acknowledged 13"), events);
+  }
+
   private BatteryClient connectHub() {
+    return connectHub(ReadingOutbox.useMemoryOnly());
+  }
+
+  /** Replaces {@link #client} with a hub of two slots. */
+  private BatteryClient connectHub(ReadingOutbox outbox) {
     client.close();
     var hub =
         new BatteryClient(
@@ -736,6 +772,7 @@ class BatteryClientTest {
                 PayloadFormat.JSON,
                 this::openStream),
             List.of(new RecordingDevice(), new RecordingDevice()),
+            outbox,
             failures::add);
     hub.connect();
     sendTime();

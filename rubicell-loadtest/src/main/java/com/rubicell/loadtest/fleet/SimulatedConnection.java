@@ -2,6 +2,7 @@ package com.rubicell.loadtest.fleet;
 
 import com.rubicell.client.battery.BatteryClient;
 import com.rubicell.client.battery.BatteryClientOptions;
+import com.rubicell.client.battery.ReadingOutbox;
 import com.rubicell.model.csv.FleetRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,9 @@ final class SimulatedConnection {
     for (int slot = 0; slot < rows.size(); slot++) {
       batteries.add(new SimulatedBattery(this, thread, rows.get(slot), firstRow + slot, slot));
     }
-    client = new BatteryClient(thread.eventLoop, options, batteries, failureListener);
+    client =
+        new BatteryClient(
+            thread.eventLoop, options, batteries, ReadingOutbox.useMemoryOnly(), failureListener);
   }
 
   BatteryClient getClient() {

@@ -97,6 +97,7 @@ final class BatteryPayloadTarget implements FuzzTarget {
     var writer = new ReportWriter(format);
     writer.writeStatus(0, 7, 1000, 5000);
     writer.writeReading(1, 1_800_000_000, -3000, 42);
+    writer.writeNamedReading(new byte[] {'b', '1'}, 0, 2, 1_800_000_000, -3000, 42);
     writer.writeConfirmation(0, 7, 42, 1250, ConfirmationResult.values()[0]);
     writer.writeCreditRequest(600);
     writer.writeAttach(1, "battery-1");
@@ -118,6 +119,7 @@ final class BatteryPayloadTarget implements FuzzTarget {
     writer.writeAttached(1);
     writer.writeDetached(1, "retired");
     writer.writeReadingRefused(0, 1_800_000_000, "future");
+    writer.writeNamedReadingRefused("b1", 1_800_000_000, "future");
     writer.writeError("é €");
     return copyBytes(writer);
   }

@@ -5,14 +5,7 @@ import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMaps;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,14 +19,6 @@ import org.jspecify.annotations.Nullable;
  * subscribe and publish on separate connections. Commands go to the latest subscriber.
  */
 final class Device {
-  /**
-   * A battery that left the hub during {@code lastSecond}. The hub may upload its readings up to
-   * then. {@code enrolment} was requested in {@code lookupSecond}, which is also the {@code
-   * lastSecond} of a battery that has returned.
-   */
-  record FormerBattery(
-      String batteryId, BatteryEnrolment enrolment, long lastSecond, long lookupSecond) {}
-
   final int index;
   final Identity identity;
   final boolean isHub;
@@ -43,12 +28,9 @@ final class Device {
   int creditedReadingCount;
 
   /** Null unless this is a hub. */
-  @Nullable SlotHistory slotHistory;
+  final @Nullable HubBatteries hubBatteries;
 
   private final Gateway gateway;
-  private final Int2IntMap slotsByBatteryIndex;
-  private final Int2ObjectMap<FormerBattery> formerBatteryBySlot;
-  private final BitSet refreshingSlots = new BitSet(0);
   private @Nullable BatterySession[] sessions = new BatterySession[1];
 
   /** The battery id of each of a hub's slots that is attached or being looked up. */
@@ -62,15 +44,14 @@ final class Device {
     this.index = index;
     this.identity = identity;
     isHub = identity.role() == AccessRole.HUB;
-    slotsByBatteryIndex = isHub ? new Int2IntOpenHashMap() : Int2IntMaps.EMPTY_MAP;
-    formerBatteryBySlot = isHub ? new Int2ObjectOpenHashMap<>() : Int2ObjectMaps.emptyMap();
+    hubBatteries = isHub ? new HubBatteries(gateway) : null;
   }
 
   @Nullable BatterySession findSession(int slot) {
     return slot < sessions.length ? sessions[slot] : null;
   }
 
-  boolean isAttaching(int slot) {
+  private boolean isAttaching(int slot) {
     return slot < sessions.length && sessions[slot] == null && batteryIds[slot] != null;
   }
 
@@ -84,43 +65,9 @@ final class Device {
     return isHub ? Objects.requireNonNull(batteryIds[slot]) : identity.name();
   }
 
-  /**
-   * Returns the battery id of a hub's slot that is attached, being looked up or a former battery's.
-   */
-  @Nullable String findBatteryId(int slot) {
-    FormerBattery former = findFormerBattery(slot);
-    if (former != null) {
-      return former.batteryId();
-    }
-    return slot < batteryIds.length ? batteryIds[slot] : null;
-  }
-
-  /** Returns the battery of the slot's refused attachment, if it was once enrolled to this hub. */
-  @Nullable FormerBattery findFormerBattery(int slot) {
-    return formerBatteryBySlot.get(slot);
-  }
-
-  /** Looks a former battery up again, at most once a second, because it may have returned. */
-  void refreshFormerBattery(int slot, FormerBattery former) {
-    long lookupSecond = gateway.delivery.getJournalTimeMillis() / 1000;
-    if (lookupSecond <= former.lookupSecond() || refreshingSlots.get(slot)) {
-      return;
-    }
-    boolean isRequested =
-        gateway.delivery.lookUpBattery(
-            former.batteryId(),
-            enrolment -> {
-              refreshingSlots.clear(slot);
-              if (enrolment.isPresent() && former.equals(findFormerBattery(slot))) {
-                recordFormerBattery(slot, former.batteryId(), enrolment.get(), lookupSecond);
-              }
-            });
-    refreshingSlots.set(slot, isRequested);
-  }
-
-  /** Returns the slot that the battery has, or last had. */
-  int getSlot(int batteryIndex) {
-    return slotsByBatteryIndex.getOrDefault(batteryIndex, 0);
+  /** Returns the session of a battery number: that of {@link HubBatteries}, or else the slot. */
+  @Nullable BatterySession findSessionByNumber(int number) {
+    return hubBatteries == null ? findSession(number) : hubBatteries.findSession(number);
   }
 
   /** Returns a view of the aligned block of at most {@code blockSize} slots around {@code slot}. */
@@ -128,6 +75,10 @@ final class Device {
     int firstSlot = slot - slot % blockSize;
     return Arrays.asList(sessions)
         .subList(firstSlot, Math.min(sessions.length, firstSlot + blockSize));
+  }
+
+  String describeMissingEnrolment(String batteryId) {
+    return "battery_id " + batteryId + " is not enrolled to hub " + identity.name();
   }
 
   int getSessionCount() {
@@ -161,23 +112,21 @@ final class Device {
 
   /** Starts to attach a hub's battery. The hub gets an attached or a detached record. */
   void requestAttachment(int slot, String batteryId) {
+    // This fails at the limit of names, which the lookup's callback must not.
+    Objects.requireNonNull(hubBatteries).internId(batteryId);
     detachSlot(slot);
     if (slot >= sessions.length) {
       sessions = Arrays.copyOf(sessions, 2 * Integer.highestOneBit(slot));
       batteryIds = Arrays.copyOf(batteryIds, sessions.length);
     }
     batteryIds[slot] = batteryId;
-    long lookupSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     if (!gateway.delivery.lookUpBattery(
-        batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment, lookupSecond))) {
+        batteryId, enrolment -> completeAttachment(slot, batteryId, enrolment))) {
       closeSlot(slot, "the gateway is overloaded");
     }
   }
 
   void detachSlot(int slot) {
-    if (isHub) {
-      formerBatteryBySlot.remove(slot);
-    }
     if (slot < sessions.length) {
       BatterySession session = sessions[slot];
       sessions[slot] = null;
@@ -185,6 +134,9 @@ final class Device {
       if (session != null) {
         sessionCount--;
         gateway.delivery.detach(session);
+        if (hubBatteries != null) {
+          hubBatteries.removeSession(session);
+        }
       }
     }
   }
@@ -207,44 +159,27 @@ final class Device {
   }
 
   private void completeAttachment(
-      int slot, String batteryId, Optional<BatteryEnrolment> enrolment, long lookupSecond) {
+      int slot, String batteryId, Optional<BatteryEnrolment> enrolment) {
     if (!isAttaching(slot) || !batteryId.equals(batteryIds[slot])) {
       return;
     }
     if (enrolment.isEmpty() || !enrolment.get().hubId().equals(identity.name())) {
-      closeSlot(slot, "battery_id " + batteryId + " is not enrolled to hub " + identity.name());
-      enrolment.ifPresent(present -> recordFormerBattery(slot, batteryId, present, lookupSecond));
+      closeSlot(slot, describeMissingEnrolment(batteryId));
       return;
     }
-    startSession(slot, enrolment.get());
-    slotsByBatteryIndex.put(enrolment.get().batteryIndex(), slot);
-    Objects.requireNonNull(slotHistory).recordAttachment(slot, batteryId);
+    Objects.requireNonNull(hubBatteries).addSession(batteryId, startSession(slot, enrolment.get()));
     if (subscriber != null) {
       subscriber.prepareCommand().writeAttached(slot);
       gateway.writes.scheduleFlush(subscriber);
     }
   }
 
-  private void recordFormerBattery(
-      int slot, String batteryId, BatteryEnrolment enrolment, long lookupSecond) {
-    long lastSecond =
-        enrolment.hubId().equals(identity.name())
-            ? lookupSecond
-            : enrolment.findDepartureSecond(identity.name());
-    if (lastSecond >= 0) {
-      formerBatteryBySlot.put(
-          slot, new FormerBattery(batteryId, enrolment, lastSecond, lookupSecond));
-      slotsByBatteryIndex.put(enrolment.batteryIndex(), slot);
-      gateway.uploader.trackShard(enrolment.shard());
-      Objects.requireNonNull(slotHistory).recordAttachment(slot, batteryId);
-    }
-  }
-
-  private void startSession(int slot, BatteryEnrolment enrolment) {
+  private BatterySession startSession(int slot, BatteryEnrolment enrolment) {
     BatterySession session =
         gateway.delivery.attach(enrolment, DeviceRegistry.createHandle(this, slot));
     sessions[slot] = session;
     sessionCount++;
     gateway.uploader.trackShard(enrolment.shard());
+    return session;
   }
 }

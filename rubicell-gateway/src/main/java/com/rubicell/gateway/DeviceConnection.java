@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,8 +59,6 @@ final class DeviceConnection extends MqttConnection {
 
   private static final int MAX_HUB_UNSENT_BYTES = 16 * 1024 * 1024;
 
-  private static final Pattern MQTT_JS_DEFAULT_CLIENT_ID = Pattern.compile("mqttjs_[0-9a-f]{1,8}");
-
   final int id;
 
   // Owned by WriteScheduler.
@@ -84,13 +81,10 @@ final class DeviceConnection extends MqttConnection {
   private @Nullable Device device;
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
 
-  private LibraryProbe probe = LibraryProbe.NOT_SENT;
-  private PayloadFormat inputFormat = PayloadFormat.JSON;
   private Set<String> topicFilters = Set.of();
   private int subscribedTopics;
   private int maxCommandBytes;
   private boolean hasOutput;
-  private boolean hasFailed;
   private boolean isTimeScheduled;
   private boolean checksReasonCodes;
   private long inputMillis;
@@ -127,26 +121,11 @@ final class DeviceConnection extends MqttConnection {
     return checksReasonCodes;
   }
 
-  /**
-   * After a reconnection, MQTT.js resends one message at a time and does nothing else until each is
-   * answered, so it cannot attach. It passes reason codes on. Its default client id or the {@link
-   * LibraryProbe} distinguishes it from a Paho hub that subscribes late.
-   */
-  boolean isBlockedOnResend() {
-    return subscribedTopics == 0
-        && (checksReasonCodes
-            || probe == LibraryProbe.REASON_CODE_WRITTEN
-            || MQTT_JS_DEFAULT_CLIENT_ID.matcher(getClientId()).matches());
-  }
-
-  /** Starts the {@link LibraryProbe}, at most once, if the client may be blocked on a resend. */
-  void probeLibrary() {
-    if (probe == LibraryProbe.NOT_SENT
-        && subscribedTopics == 0
-        && request != null
-        && !request.clientId().isEmpty()) {
-      probe = LibraryProbe.SENT;
-      sendPacket(LibraryProbe.createPublish(inputFormat));
+  /** Records that the client has declared in a status that it reads reason codes. */
+  void enableReasonCodes() {
+    if (!checksReasonCodes) {
+      checksReasonCodes = true;
+      responder.answerInvalidMessages();
     }
   }
 
@@ -260,7 +239,6 @@ final class DeviceConnection extends MqttConnection {
   /** Tells the client why, and closes the connection. The device is released in a later task. */
   void terminate(Disconnect reason, String message) {
     if (!isClosed()) {
-      hasFailed = true;
       LOGGER.debug("closing {}: {}", request, message);
       gateway.counters.incrementLocal(GatewayCounter.CONNECTIONS_TERMINATED);
       writeControlPacket(
@@ -307,10 +285,6 @@ final class DeviceConnection extends MqttConnection {
     checkCertificate();
     trimBuffers();
     responder.checkBlocked(nowMillis);
-    responder.checkDroppedReadings();
-    if (device != null && device.slotHistory != null) {
-      device.slotHistory.checkTimer(nowMillis);
-    }
     long timeoutMillis =
         request == null || device == null
             ? CONNECT_TIMEOUT_MILLIS
@@ -350,11 +324,6 @@ final class DeviceConnection extends MqttConnection {
       return;
     }
     if (admitMessage(packetId)) {
-      inputFormat = topic.format();
-      SlotHistory history = getDevice().slotHistory;
-      if (history != null && packetId != NO_PACKET_ID) {
-        history.recordMessage(packetId, isResend());
-      }
       gateway.reports.processMessage(this, topic, packetId, bytes, offset, length);
     }
     checkInputRate();
@@ -392,7 +361,6 @@ final class DeviceConnection extends MqttConnection {
       case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
       case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
-      case PUBREC, PUBCOMP -> probe = probe.applyResponse(message, this::sendPacket);
       case DISCONNECT -> closeConnection();
       default ->
           throw new MqttProtocolException(
@@ -402,23 +370,14 @@ final class DeviceConnection extends MqttConnection {
 
   @Override
   protected void handleClosed() {
-    if (!hasFailed) {
-      // A client that ends its stream was still there.
-      inputMillis = gateway.getTickMillis();
-    }
     gateway.removeConnection(this);
     if (device != null) {
-      if (device.slotHistory != null) {
-        device.slotHistory.publishFinalTable();
-        responder.storeSkippedResends(device.slotHistory);
-      }
       gateway.devices.removeConnection(this);
     }
   }
 
   @Override
   public void handleFailure(Throwable cause) {
-    hasFailed = true;
     if (cause instanceof MqttProtocolException violation) {
       terminate(violation.getReason(), String.valueOf(violation.getMessage()));
       return;
@@ -468,12 +427,8 @@ final class DeviceConnection extends MqttConnection {
   private void acceptConnection(ConnectRequest parsed) {
     device = gateway.devices.addConnection(gateway, parsed.identity(), this);
     if (device.isHub) {
-      device.slotHistory =
-          new SlotHistory(
-              gateway,
-              this,
-              new HubSlotTables.HubClient(parsed.identity().name(), parsed.clientId()));
-      responder.loadSkippedResends(device.slotHistory);
+      // A hub needs credit before any of its batteries, and so their shards, are known.
+      gateway.uploader.trackShard(0);
     }
     maxCommandBytes = parsed.maxPacketBytes() - ProtocolLimits.MAX_RECORD_BYTES;
     limitWriteSize(parsed.maxPacketBytes());
@@ -488,9 +443,6 @@ final class DeviceConnection extends MqttConnection {
   private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
     var subscriptions = message.payload().topicSubscriptions();
     requireFilters(subscriptions);
-    if (connected.slotHistory != null) {
-      connected.slotHistory.recordSubscription(message.variableHeader().messageId());
-    }
     int[] reasonCodes = new int[subscriptions.size()];
     Set<String> filters = new HashSet<>(topicFilters);
     for (int index = 0; index < reasonCodes.length; index++) {
@@ -560,11 +512,6 @@ final class DeviceConnection extends MqttConnection {
   }
 
   private boolean admitMessage(int packetId) {
-    SlotHistory history = getDevice().slotHistory;
-    if (history != null && isResend() && responder.skipResend(packetId, history)) {
-      ignoreMessage();
-      return false;
-    }
     boolean isAdmitted = responder.admitMessage(packetId, isResend());
     if (!isAdmitted && responder.isDraining()) {
       ignoreMessage();

@@ -3,7 +3,6 @@ package com.rubicell.gateway;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.gateway.delivery.GatewayDelivery;
-import com.rubicell.journal.disk.Disk;
 import com.rubicell.metering.ReadingUploader;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.RecoveryGate;
@@ -49,8 +48,6 @@ public final class Gateway {
   final Revocations revocations;
 
   final DeviceRegistry devices;
-  final HubSlotTables slotTables;
-  final WithheldResends withheldResends;
   final WriteScheduler writes;
   final CreditScheduler credits;
   final ReportProcessor reports;
@@ -85,8 +82,6 @@ public final class Gateway {
     this.revocations = revocations;
     originNanos = environment.getMonotonicNanos();
     devices = new DeviceRegistry();
-    slotTables = new HubSlotTables(environment, gatewaySource);
-    withheldResends = new WithheldResends(environment);
     writes = new WriteScheduler(environment, devices);
     credits = new CreditScheduler();
     reports = new ReportProcessor(this);
@@ -101,11 +96,6 @@ public final class Gateway {
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);
     environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::handleTick);
     revocations.addListener(() -> environment.execute(() -> hasNewRevocation = true));
-  }
-
-  /** Keeps the hubs' slots on {@code disk}. Call it before the first connection. */
-  public void persistSlotTables(Disk disk) {
-    SlotTableFile.startPersisting(environment, slotTables, disk);
   }
 
   /** Counts a connection from before its handshake, and returns the number of connections. */

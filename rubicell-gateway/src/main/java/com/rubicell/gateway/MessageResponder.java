@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,26 +27,14 @@ final class MessageResponder {
   /** The longest wait for the PUBACKs of a connection that has exceeded a limit. */
   private static final int DRAIN_TIMEOUT_MILLIS = 10_000;
 
-  /** Each message in a library's queue has its own packet id. */
-  private static final int MAX_QUEUED_MESSAGE_COUNT = 0xFFFF;
-
   /** Closing a socket with unread input resets it, which discards the PUBACKs in transit. */
   private static final int CLOSE_DELAY_MILLIS = 1000;
 
-  /** Paho's default limit on unacknowledged messages. */
-  private static final int CLIENT_WINDOW_SIZE = 20;
+  /** How long a connection lasts after the readings of a withheld message have been dropped. */
+  private static final int RESEND_DELAY_MILLIS = 60_000;
 
-  /** The most held resends of a hub that do not count against Receive Maximum. */
-  private static final int MAX_EXEMPT_RESEND_COUNT = 4096;
-
-  /** After this time a connection that skips or drops resends ends, so that they are sent again. */
-  private static final int SKIP_TIMEOUT_MILLIS = 600_000;
-
-  /** Lets the readings that are still held commit, so that each connection advances. */
-  private static final int RESEND_DELAY_MILLIS = 10_000;
-
-  private static final Rejection RESEND_REQUIRED =
-      new Rejection(PubAck.QUOTA_EXCEEDED, "withheld messages must be sent again");
+  /** The unanswered messages that are a {@link HeldMessage}. Owned by {@link ReadingSubmitter}. */
+  int heldMessageCount;
 
   private final Gateway gateway;
   private final DeviceConnection connection;
@@ -58,60 +45,12 @@ final class MessageResponder {
 
   private final Int2ObjectMap<Rejection> withheldRejections = new Int2ObjectArrayMap<>();
   private @Nullable MqttProtocolException exceededLimit;
-  private long drainEndMillis;
-  private int drainExtensionCount;
   private long lastMessageMillis;
-  private boolean hasWithheldWindow;
-  private boolean hasExceededLimit;
-
-  /** The resends that this connection ignores; see {@link WithheldResends}. */
-  private @Nullable BitSet skippedPacketIds;
-
-  private int skippedCount;
-
-  /** The slots of the readings of withheld messages that are no longer held. */
-  private @Nullable BitSet droppedSlots;
-
   private boolean isResendScheduled;
 
   MessageResponder(Gateway gateway, DeviceConnection connection) {
     this.gateway = gateway;
     this.connection = connection;
-  }
-
-  /** Takes over the resends that made the client's previous connection exceed a limit. */
-  void loadSkippedResends(SlotHistory history) {
-    skippedPacketIds = gateway.withheldResends.takePacketIds(history.getClient());
-  }
-
-  /** Passes the withheld resends to the client's next connection, if they exclude later ones. */
-  void storeSkippedResends(SlotHistory history) {
-    if (hasExceededLimit
-        && history.isLoaded()
-        && skippedCount + withheldRejections.size() >= MAX_UNACKNOWLEDGED_COUNT) {
-      BitSet packetIds = skippedPacketIds == null ? new BitSet() : skippedPacketIds;
-      withheldRejections.keySet().forEach(packetIds::set);
-      gateway.withheldResends.storePacketIds(history.getClient(), packetIds);
-    }
-  }
-
-  /** Returns whether a resent message is ignored on this connection, and counts it if so. */
-  boolean skipResend(int packetId, SlotHistory history) {
-    // MQTT.js resends one message at a time, and needs an answer to each.
-    if (skippedPacketIds == null
-        || !skippedPacketIds.get(packetId)
-        || unansweredPacketIds.isEmpty()) {
-      return false;
-    }
-    history.pendingResendCount++;
-    if (skippedCount++ == 0) {
-      var rejection =
-          new Rejection(
-              PubAck.NOT_AUTHORIZED,
-              skippedPacketIds.cardinality() + " withheld messages must be sent again");
-      gateway.scheduleTask(SKIP_TIMEOUT_MILLIS, () -> disconnect(rejection));
-    }
-    return true;
   }
 
   /** Counts a received message, or returns false if it must be ignored. */
@@ -127,7 +66,7 @@ final class MessageResponder {
           Disconnect.PROTOCOL_ERROR, "packet id " + packetId + " is in use");
     }
     if (!isDraining()
-        && unansweredPacketIds.size() - countExemptResends() >= MAX_UNACKNOWLEDGED_COUNT) {
+        && unansweredPacketIds.size() - countExemptMessages() >= MAX_UNACKNOWLEDGED_COUNT) {
       enforceLimit(
           new MqttProtocolException(
               Disconnect.RECEIVE_MAXIMUM_EXCEEDED,
@@ -137,7 +76,6 @@ final class MessageResponder {
                   + " unacknowledged messages"));
     }
     if (isDraining()) {
-      extendDrain();
       return false;
     }
     unansweredPacketIds.add(packetId);
@@ -150,34 +88,11 @@ final class MessageResponder {
    * resends the others advances with each connection. A second violation ends it at once.
    */
   void enforceLimit(MqttProtocolException violation) {
-    hasExceededLimit = true;
-    if (isDraining() || (!hasPendingMessages() && !isAttachmentQueued())) {
+    if (isDraining() || !hasPendingMessages()) {
       throw violation;
     }
     exceededLimit = violation;
-    drainEndMillis = gateway.getTickMillis() + DRAIN_TIMEOUT_MILLIS;
-    checkDrainTimeout(violation);
-  }
-
-  private void checkDrainTimeout(MqttProtocolException violation) {
-    long remainingMillis = drainEndMillis - gateway.getTickMillis();
-    if (remainingMillis > 0) {
-      gateway.scheduleTask(remainingMillis, () -> checkDrainTimeout(violation));
-    } else {
-      connection.handleFailure(violation);
-    }
-  }
-
-  /** Paho sends {@code attach} behind its whole queue, and no held message commits before that. */
-  private boolean isAttachmentQueued() {
-    return connection.getDevice().getSessionCount() == 0 && countExemptResends() > 0;
-  }
-
-  private void extendDrain() {
-    if (isAttachmentQueued() && ++drainExtensionCount <= MAX_QUEUED_MESSAGE_COUNT) {
-      lastMessageMillis = gateway.getTickMillis();
-      drainEndMillis = lastMessageMillis + DRAIN_TIMEOUT_MILLIS;
-    }
+    gateway.scheduleTask(DRAIN_TIMEOUT_MILLIS, () -> connection.handleFailure(violation));
   }
 
   /** Returns whether QoS 1 messages are ignored, because the connection is about to end. */
@@ -204,14 +119,23 @@ final class MessageResponder {
     }
   }
 
-  void refuseReading(int packetId, int slot, long second, String reason) {
-    connection.sendReply(reply -> reply.writeReadingRefused(slot, second, reason));
+  void refuseReading(int packetId, int batteryIndex, long second, String reason) {
+    HubBatteries batteries = connection.getDevice().hubBatteries;
+    String subject;
+    if (batteries == null) {
+      subject = "slot 0";
+      connection.sendReply(reply -> reply.writeReadingRefused(0, second, reason));
+    } else {
+      String batteryId = batteries.getIdByBatteryIndex(batteryIndex);
+      subject = "battery_id " + batteryId;
+      connection.sendReply(reply -> reply.writeNamedReadingRefused(batteryId, second, reason));
+    }
     if (packetId != NO_PACKET_ID && !pendingRejections.containsKey(packetId)) {
       pendingRejections.put(
           packetId,
           new Rejection(
               PubAck.IMPLEMENTATION_SPECIFIC_ERROR,
-              "the reading of slot " + slot + " for second " + second + " was refused: " + reason));
+              "the reading of " + subject + " for second " + second + " was refused: " + reason));
     }
   }
 
@@ -227,7 +151,7 @@ final class MessageResponder {
   /** Rejects a message that could not be read. */
   void rejectInvalidMessage(
       int packetId, boolean isResend, boolean mayContainReading, Rejection rejection) {
-    if (packetId == NO_PACKET_ID || !mayContainReading || acceptsRejection(rejection)) {
+    if (packetId == NO_PACKET_ID || !mayContainReading || connection.checksReasonCodes()) {
       sendError(rejection);
       sendRejection(packetId, rejection);
     } else if (isResend || connection.receivesReplies()) {
@@ -243,108 +167,55 @@ final class MessageResponder {
     if (!rejection.equals(withheldRejections.put(packetId, rejection))) {
       sendError(rejection);
     }
-    hasWithheldWindow |= withheldRejections.size() >= CLIENT_WINDOW_SIZE;
-    if (rejection.code() == PubAck.NOT_AUTHORIZED
-        && unansweredPacketIds.size() == 1
-        && connection.getDevice().isHub) {
-      connection.probeLibrary();
-    }
   }
 
-  /**
-   * Records that a reading was dropped for a temporary cause. If its message is withheld, only a
-   * new connection makes the client resend it.
-   */
-  void recordDroppedReading(int packetId, int slot) {
-    if (isWithheld(packetId)) {
-      if (droppedSlots == null) {
-        droppedSlots = new BitSet();
-        gateway.scheduleTask(SKIP_TIMEOUT_MILLIS, () -> disconnect(RESEND_REQUIRED));
-      }
-      droppedSlots.set(slot);
-    }
-  }
-
-  /** An early resend is useful only once every slot of the dropped readings is attached. */
-  void checkDroppedReadings() {
-    if (droppedSlots != null
-        && !isResendScheduled
-        && droppedSlots.stream()
-            .allMatch(slot -> connection.getDevice().findSession(slot) != null)) {
-      isResendScheduled = true;
-      gateway.scheduleTask(RESEND_DELAY_MILLIS, () -> disconnect(RESEND_REQUIRED));
-    }
-  }
-
-  /** Returns whether withheld PUBACKs have ever filled a library's window on this connection. */
-  boolean hasWithheldWindow() {
-    return hasWithheldWindow;
-  }
-
-  boolean isWithheld(int packetId) {
-    return withheldRejections.containsKey(packetId);
-  }
-
-  /** Returns whether the client keeps the readings of a message that gets this PUBACK. */
-  boolean acceptsRejection(Rejection rejection) {
-    return connection.checksReasonCodes()
-        || (rejection.code() != PubAck.QUOTA_EXCEEDED && connection.isBlockedOnResend());
+  /** Sends the withheld PUBACKs of invalid messages. Each retry reconsiders a held message's. */
+  void answerInvalidMessages() {
+    new Int2ObjectArrayMap<>(withheldRejections)
+        .forEach(
+            (packetId, rejection) -> {
+              if (rejection.code() == PubAck.PAYLOAD_FORMAT_INVALID
+                  || rejection.code() == PubAck.TOPIC_NAME_INVALID) {
+                sendRejection(packetId, rejection);
+              }
+            });
   }
 
   /** A new connection lets Paho send the messages that wait behind a window of withheld ones. */
   void checkBlocked(long nowMillis) {
-    answerBlockingInvalidMessage();
-    // A smaller window than Paho's default shows only as silence.
-    hasWithheldWindow |=
-        !withheldRejections.isEmpty()
-            && nowMillis - lastMessageMillis >= BLOCKED_TIMEOUT_MILLIS / 2;
-    if ((withheldRejections.isEmpty() && skippedCount == 0)
-        || nowMillis - lastMessageMillis < BLOCKED_TIMEOUT_MILLIS) {
-      return;
-    }
-    Rejection rejection = withheldRejections.values().stream().findFirst().orElse(RESEND_REQUIRED);
-    disconnect(
-        new Rejection(
-            rejection.code(),
-            rejection.reason() + "; set Request Problem Information to get this in a PUBACK"));
-  }
-
-  /** An invalid message has no held readings, so nothing else reconsiders its answer. */
-  private void answerBlockingInvalidMessage() {
-    if (unansweredPacketIds.size() != 1) {
-      return;
-    }
-    int packetId = unansweredPacketIds.iterator().nextInt();
-    Rejection rejection = withheldRejections.get(packetId);
-    if (rejection == null
-        || (rejection.code() != PubAck.PAYLOAD_FORMAT_INVALID
-            && rejection.code() != PubAck.TOPIC_NAME_INVALID)) {
-      return;
-    }
-    if (acceptsRejection(rejection)) {
-      sendRejection(packetId, rejection);
-    } else {
-      connection.probeLibrary();
+    if (!withheldRejections.isEmpty() && nowMillis - lastMessageMillis >= BLOCKED_TIMEOUT_MILLIS) {
+      Rejection rejection = withheldRejections.values().iterator().next();
+      disconnect(
+          new Rejection(
+              rejection.code(),
+              rejection.reason()
+                  + "; set Request Problem Information, or bit 3 of features, to get this in a PUBACK"));
     }
   }
 
-  /** Paho resends its whole queue in order, so resends that stay held would exclude all others. */
-  private int countExemptResends() {
-    SlotHistory history = connection.getDevice().slotHistory;
-    return history == null || connection.checksReasonCodes()
-        ? 0
-        : Math.min(history.pendingResendCount, MAX_EXEMPT_RESEND_COUNT);
+  /**
+   * Paho resends its whole queue in order, so messages that stay held would exclude all later ones.
+   * The limit on held readings bounds them instead.
+   */
+  private int countExemptMessages() {
+    return connection.getDevice().isHub && !connection.checksReasonCodes()
+        ? Math.max(heldMessageCount, withheldRejections.size())
+        : 0;
   }
 
   private void rejectMessage(int packetId, Rejection rejection) {
-    if (acceptsRejection(rejection)) {
+    if (connection.checksReasonCodes()) {
       sendError(rejection);
       sendRejection(packetId, rejection);
-    } else if (rejection.code() == PubAck.QUOTA_EXCEEDED && !isWithheld(packetId)) {
+    } else if (rejection.code() != PubAck.QUOTA_EXCEEDED) {
+      withholdAnswer(packetId, rejection);
+    } else if (!withheldRejections.containsKey(packetId)) {
       // The cause is temporary, and only a new connection makes the client resend.
       disconnect(rejection);
-    } else {
-      withholdAnswer(packetId, rejection);
+    } else if (!isResendScheduled) {
+      // An immediate resend would meet the same cause, and would interrupt the live readings.
+      isResendScheduled = true;
+      gateway.scheduleTask(RESEND_DELAY_MILLIS, () -> disconnect(rejection));
     }
   }
 

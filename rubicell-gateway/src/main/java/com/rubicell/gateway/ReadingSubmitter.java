@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -67,13 +66,10 @@ final class ReadingSubmitter implements UploadListener {
   private static final Rejection HOLD_LIMIT_EXCEEDED =
       new Rejection(
           PubAck.QUOTA_EXCEEDED, "the gateway holds too many waiting readings; retry under credit");
-  private static final Rejection AMBIGUOUS_SLOT =
-      new Rejection(
-          PubAck.NOT_AUTHORIZED, "a resent reading names a slot that may have had another battery");
   private static final Rejection UNDECIDED =
       new Rejection(
           PubAck.QUOTA_EXCEEDED,
-          "a reading's rating or date cannot be checked yet; retry under credit");
+          "a reading's battery, rating or date cannot be checked yet; retry under credit");
   private static final Rejection SHARD_UNAVAILABLE =
       new Rejection(
           PubAck.QUOTA_EXCEEDED, "a metering shard is not taking readings; retry under credit");
@@ -90,15 +86,12 @@ final class ReadingSubmitter implements UploadListener {
 
   // The message that is being submitted.
   private final ReadingColumns readings = new ReadingColumns();
-  private final IntArrayList slotByRow = new IntArrayList();
-  private final BitSet attachedSlots = new BitSet();
+  private final IntArrayList numberByRow = new IntArrayList();
   private @Nullable DeviceConnection source;
   private @Nullable HeldMessage held;
   private int packetId;
   private boolean isBacklog;
   private boolean isLive;
-  private boolean isResend;
-  private boolean isRetry;
   private long oldestSecond;
   private long journalSecond;
 
@@ -106,102 +99,137 @@ final class ReadingSubmitter implements UploadListener {
     this.gateway = gateway;
   }
 
-  /** Starts a message, and discards one that was not submitted. */
-  void beginMessage(DeviceConnection connection, int messageId, boolean isBacklogMessage) {
+  /**
+   * Submits a message that has just arrived.
+   *
+   * @param received its readings, with the numbers of {@link Device#findSessionByNumber} in place
+   *     of battery indexes
+   */
+  void submitMessage(
+      DeviceConnection connection,
+      int messageId,
+      boolean isBacklogMessage,
+      ReadingColumns received) {
     source = connection;
     packetId = messageId;
     isBacklog = isBacklogMessage;
     isLive = !isBacklogMessage;
-    isResend = connection.isResend();
-    isRetry = false;
     held = null;
-    attachedSlots.clear();
+    submitReadings(received, isLive && !connection.isResend());
+  }
+
+  private void submitReadings(ReadingColumns received, boolean isFirstTransmission) {
     oldestSecond = Long.MAX_VALUE;
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     readings.clear();
-    slotByRow.clear();
+    numberByRow.clear();
     gateway.enrolments.clearEnrolments();
-  }
-
-  /**
-   * Records that the message names the battery of {@code slot}, but not for its earlier readings.
-   */
-  void recordAttachment(int slot) {
-    attachedSlots.set(slot, !isResend || held == null);
-  }
-
-  void addReading(int slot, long second, int energyJoules, long instructionIndex) {
-    BatterySession session = getSource().getDevice().findSession(slot);
-    Device.FormerBattery former =
-        session == null ? getSource().getDevice().findFormerBattery(slot) : null;
-    SlotHistory history = getSource().getDevice().slotHistory;
-    if (session != null || former != null) {
-      isResend |= history != null && !isRetry && history.isQueuedReading(packetId, second, isLive);
-    }
-    BatteryEnrolment enrolment;
-    if (session != null) {
-      enrolment = session.getEnrolment();
-    } else if (former != null
-        && (second <= former.lastSecond() || isDepartureFinal(former, second))) {
-      enrolment = former.enrolment();
-      gateway.enrolments.addEnrolment(enrolment);
-    } else {
-      holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
-      return;
-    }
-    if (isResend && history != null && !attachedSlots.get(slot)) {
-      if (!history.isLoaded()) {
-        holdUnattachedReading(slot, findBatteryId(slot), second, energyJoules, instructionIndex);
-        return;
-      }
-      // A hub that reads reason codes sends the reading again under its present slot.
-      if (history.detectAmbiguity(slot, second)
-          || (getSource().checksReasonCodes() && !history.hasPreviousSlots())) {
-        holdMessage().rejection = AMBIGUOUS_SLOT;
-        return;
-      }
-    }
-    if (former != null && second > former.lastSecond()) {
-      handleReadingRefused(
-          createMessageKey(getSource().id, packetId),
-          enrolment.batteryIndex(),
-          second,
-          ReadingRefusal.AFTER_HUB_CHANGE);
-      return;
-    }
-    readings.addReading(enrolment.batteryIndex(), second, energyJoules, instructionIndex);
-    slotByRow.add(slot);
-    oldestSecond = Math.min(oldestSecond, second);
-    if (isLive && session != null) {
-      gateway.clocks.recordReading(getSource(), session, second, journalSecond);
-    }
-  }
-
-  void submitMessage() {
-    SlotHistory history = getSource().getDevice().slotHistory;
-    if (history != null && held != null && isResend && !held.isResend) {
-      held.isResend = true;
-      history.pendingResendCount++;
-    } else if (history != null && !isResend && !isRetry) {
-      history.recordNewMessage();
+    for (int row = 0; row < received.getReadingCount(); row++) {
+      addReading(received, row);
     }
     long token =
         createMessageKey(getSource().id, packetId)
             | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
-            | (isLive && !isResend ? 0 : BACKLOG_FLAG);
-    if (held != null) {
-      held.attachedSlots.or(attachedSlots);
-      registerMessage(held);
-    }
+            | (isFirstTransmission ? 0 : BACKLOG_FLAG);
     gateway.uploader.submitReadings(
         token,
         isBacklog,
         getSource().checksReasonCodes() && !isCutOff(),
-        computeLastDueSecond(),
+        computeLastDueSecond(isFirstTransmission),
         readings);
     if (held != null && held.readings.getReadingCount() > 0) {
       scheduleRetry(held);
     }
+  }
+
+  private void addReading(ReadingColumns received, int row) {
+    Device device = getSource().getDevice();
+    int number = received.getBatteryIndex(row);
+    long second = received.getSecond(row);
+    BatterySession session = device.findSessionByNumber(number);
+    BatteryEnrolment enrolment =
+        session == null ? lookUpEnrolment(received, row) : session.getEnrolment();
+    if (enrolment == null) {
+      return;
+    }
+    // An attached battery without a history has always belonged to its hub.
+    if (device.isHub
+        && (session == null || !enrolment.formerRatings().isEmpty())
+        && !enrolment.belongsToHub(device.identity.name(), second)) {
+      refuseForeignReading(enrolment, received, row);
+      return;
+    }
+    readings.addReading(
+        enrolment.batteryIndex(),
+        second,
+        received.getEnergyJoules(row),
+        received.getInstructionIndex(row));
+    numberByRow.add(number);
+    oldestSecond = Math.min(oldestSecond, second);
+    if (session == null) {
+      gateway.enrolments.addEnrolment(enrolment);
+    } else if (isLive) {
+      gateway.clocks.recordReading(getSource(), session, second, journalSecond);
+    }
+  }
+
+  /** Returns the enrolment of a battery without a session, or else holds or rejects its reading. */
+  private @Nullable BatteryEnrolment lookUpEnrolment(ReadingColumns received, int row) {
+    int number = received.getBatteryIndex(row);
+    HubBatteries batteries = getSource().getDevice().hubBatteries;
+    if (batteries == null) {
+      holdMessage().rejection =
+          new Rejection(
+              PubAck.NOT_AUTHORIZED, "a reading names slot " + number + ", which is not attached");
+      return null;
+    }
+    HubBatteries.Lookup lookup = batteries.fetchLookup(number);
+    if (lookup == null) {
+      holdReading(number, received, row);
+    } else if (lookup.enrolment().isEmpty()) {
+      holdUnenrolledReading(received, row);
+    } else {
+      return lookup.enrolment().get();
+    }
+    return null;
+  }
+
+  /** Handles a reading of a second in which its battery did not belong to the reporting hub. */
+  private void refuseForeignReading(BatteryEnrolment enrolment, ReadingColumns received, int row) {
+    long second = received.getSecond(row);
+    boolean hasLeft = enrolment.hasLeftHub(getSource().getDevice().identity.name(), second);
+    ReadingRefusal refusal = hasLeft ? ReadingRefusal.AFTER_HUB_CHANGE : ReadingRefusal.OTHER_HUB;
+    if (!hasLeft && enrolment.findHubId(second).isEmpty()) {
+      holdUnenrolledReading(received, row);
+    } else if (gateway.uploader.isRefusalFinal(refusal, second)) {
+      handleReadingRefused(
+          createMessageKey(getSource().id, packetId), enrolment.batteryIndex(), second, refusal);
+    } else {
+      holdReading(received.getBatteryIndex(row), received, row);
+    }
+  }
+
+  /** Holds a reading that becomes valid if its battery is enrolled to the hub. */
+  private void holdUnenrolledReading(ReadingColumns received, int row) {
+    int number = received.getBatteryIndex(row);
+    HeldMessage message = holdReading(number, received, row);
+    if (message.enrolmentRejection == null) {
+      Device hub = getSource().getDevice();
+      message.enrolmentRejection =
+          new Rejection(
+              PubAck.NOT_AUTHORIZED,
+              hub.describeMissingEnrolment(Objects.requireNonNull(hub.hubBatteries).getId(number)));
+    }
+  }
+
+  private HeldMessage holdReading(int number, ReadingColumns columns, int row) {
+    HeldMessage message = holdMessage();
+    message.readings.addReading(
+        number,
+        columns.getSecond(row),
+        columns.getEnergyJoules(row),
+        columns.getInstructionIndex(row));
+    return message;
   }
 
   void retryHeldMessages() {
@@ -216,36 +244,26 @@ final class ReadingSubmitter implements UploadListener {
         continue;
       }
       ReadingColumns waiting = message.readings;
-      heldReadingCount -= waiting.getReadingCount();
+      heldReadingCount -= message.computeSize();
       if (message.connection.isClosed()) {
-        abandonReadings(message, Objects.requireNonNull(message.timeoutRejection));
+        abandonReadings(message, UNDECIDED);
         continue;
       }
-      beginMessage(message.connection, message.packetId, message.isBacklog);
+      source = message.connection;
+      packetId = message.packetId;
+      isBacklog = message.isBacklog;
       isLive = false;
-      isResend = message.isResend;
-      isRetry = true;
-      attachedSlots.or(message.attachedSlots);
       held = message;
       message.readings = new ReadingColumns();
+      message.enrolmentRejection = null;
       message.pendingSubmissionCount++;
-      for (int row = 0; row < waiting.getReadingCount(); row++) {
-        int slot = waiting.getBatteryIndex(row);
-        if (message.bindSlot(slot, findBatteryId(slot))) {
-          addReading(
-              slot,
-              waiting.getSecond(row),
-              waiting.getEnergyJoules(row),
-              waiting.getInstructionIndex(row));
-        }
-      }
-      submitMessage();
+      submitReadings(waiting, /* isFirstTransmission= */ false);
     }
   }
 
   @Override
   public void handleReadingValid(int row) {
-    BatterySession session = getSource().getDevice().findSession(slotByRow.getInt(row));
+    BatterySession session = getSource().getDevice().findSessionByNumber(numberByRow.getInt(row));
     if (isLive
         && session != null
         && BatteryClocks.isOnTime(readings.getSecond(row), journalSecond)) {
@@ -259,21 +277,13 @@ final class ReadingSubmitter implements UploadListener {
 
   @Override
   public void handleReadingDeferred(int row, ReadingDeferral reason) {
-    HeldMessage message = holdMessage();
-    registerMessage(message);
-    if (reason == ReadingDeferral.SHARD_UNAVAILABLE) {
-      message.rejection = SHARD_UNAVAILABLE;
-      message.connection.responder.recordDroppedReading(message.packetId, slotByRow.getInt(row));
-      if (isBacklog) {
-        gateway.credits.postponeCredit(message.connection, gateway.getTickMillis());
-      }
-    } else if (message.bindSlot(slotByRow.getInt(row), findBatteryId(slotByRow.getInt(row)))) {
-      message.timeoutRejection = UNDECIDED;
-      message.readings.addReading(
-          slotByRow.getInt(row),
-          readings.getSecond(row),
-          readings.getEnergyJoules(row),
-          readings.getInstructionIndex(row));
+    if (reason == ReadingDeferral.UNDECIDED) {
+      holdReading(numberByRow.getInt(row), readings, row);
+      return;
+    }
+    holdMessage().rejection = SHARD_UNAVAILABLE;
+    if (isBacklog) {
+      gateway.credits.postponeCredit(getSource(), gateway.getTickMillis());
     }
   }
 
@@ -288,10 +298,7 @@ final class ReadingSubmitter implements UploadListener {
     DeviceConnection connection = gateway.findConnection(getConnectionId(token));
     if (connection != null) {
       connection.responder.refuseReading(
-          getPacketId(token),
-          connection.getDevice().getSlot(batteryIndex),
-          second,
-          reason.getLabel());
+          getPacketId(token), batteryIndex, second, reason.getLabel());
     }
   }
 
@@ -338,101 +345,37 @@ final class ReadingSubmitter implements UploadListener {
     gateway.delivery.recordIdentityConflict(batteryIndex);
   }
 
-  /** An MQTT library resends its unacknowledged messages before the hub can attach their slots. */
-  void holdUnattachedReading(
-      int slot, @Nullable String batteryId, long second, int energyJoules, long instructionIndex) {
-    Device device = getSource().getDevice();
-    HeldMessage message = holdMessage();
-    if (message.readings.getReadingCount() == 0) {
-      message.timeoutRejection =
-          isResend && device.findSession(slot) != null
-              ? AMBIGUOUS_SLOT
-              : new Rejection(
-                  PubAck.NOT_AUTHORIZED,
-                  "a reading names slot " + slot + ", which is not attached");
-    }
-    Device.FormerBattery former = device.findFormerBattery(slot);
-    if (former == null) {
-      isResend |= !isRetry && !attachedSlots.get(slot) && !isUnusedSlot(slot);
-    } else {
-      device.refreshFormerBattery(slot, former);
-    }
-    if (device.isAttaching(slot)) {
-      message.waitStartMillis = gateway.getTickMillis();
-    } else if (!device.isHub || getSource().isBlockedOnResend()) {
-      message.rejection = message.timeoutRejection;
-      return;
-    }
-    if (message.bindSlot(slot, batteryId)) {
-      message.readings.addReading(slot, second, energyJoules, instructionIndex);
-    }
-  }
-
-  /**
-   * Returns whether the hub has attached its slots without {@code slot}, which is then no sign of a
-   * resend. Without reason codes it stays one, because only resends are exempt from Receive
-   * Maximum.
-   */
-  private boolean isUnusedSlot(int slot) {
-    Device device = getSource().getDevice();
-    return getSource().checksReasonCodes()
-        && !device.isAttaching(slot)
-        && device.slotHistory != null
-        && device.slotHistory.followsAttachments(packetId);
-  }
-
-  /**
-   * Returns whether a reading from after {@code former} left must be refused to unblock the hub. A
-   * lookup that followed its second or its arrival must have shown that the battery had not
-   * returned.
-   */
-  private boolean isDepartureFinal(Device.FormerBattery former, long second) {
-    long heldSeconds = held == null ? 0 : (gateway.getTickMillis() - held.waitStartMillis) / 1000;
-    return getSource().responder.hasWithheldWindow()
-        && former.lastSecond() < former.lookupSecond()
-        && Math.min(second, journalSecond - heldSeconds) < former.lookupSecond();
-  }
-
-  private @Nullable String findBatteryId(int slot) {
-    return getSource().getDevice().findBatteryId(slot);
-  }
-
   private HeldMessage holdMessage() {
     if (held == null) {
       held = new HeldMessage(getSource(), packetId, isBacklog, gateway.getTickMillis());
+      if (packetId != NO_PACKET_ID) {
+        unansweredMessages.put(createMessageKey(getSource().id, packetId), held);
+        getSource().responder.heldMessageCount++;
+      }
     }
     return held;
   }
 
-  private void registerMessage(HeldMessage message) {
-    if (message.packetId != NO_PACKET_ID) {
-      unansweredMessages.put(createMessageKey(message.connection.id, message.packetId), message);
-    }
-  }
-
   private void scheduleRetry(HeldMessage message) {
-    int readingCount = message.readings.getReadingCount();
-    Rejection rejection = Objects.requireNonNull(message.timeoutRejection);
-    if (!message.isOverdue
-        && gateway.getTickMillis() - message.waitStartMillis >= HOLD_TIMEOUT_MILLIS
+    Rejection rejection = Objects.requireNonNullElse(message.enrolmentRejection, UNDECIDED);
+    if ((message.enrolmentRejection != null
+            || gateway.getTickMillis() - message.arrivalMillis >= HOLD_TIMEOUT_MILLIS)
         && !isCutOff()) {
-      if (message.packetId == NO_PACKET_ID
-          || message.connection.responder.acceptsRejection(rejection)) {
+      if (message.packetId == NO_PACKET_ID || message.connection.checksReasonCodes()) {
         abandonReadings(message, rejection);
         return;
       }
-      message.isOverdue = true;
-      message.connection.responder.withholdAnswer(message.packetId, rejection);
+      if (!message.isOverdue) {
+        message.isOverdue = true;
+        message.connection.responder.withholdAnswer(message.packetId, rejection);
+      }
     }
     // Overdue messages leave half of the limit to new ones.
-    if (heldReadingCount + readingCount > MAX_HELD_READING_COUNT / (message.isOverdue ? 2 : 1)) {
-      for (int row = 0; row < readingCount; row++) {
-        message.connection.responder.recordDroppedReading(
-            message.packetId, message.readings.getBatteryIndex(row));
-      }
+    int size = message.computeSize();
+    if (heldReadingCount + size > MAX_HELD_READING_COUNT / (message.isOverdue ? 2 : 1)) {
       abandonReadings(message, HOLD_LIMIT_EXCEEDED);
     } else {
-      heldReadingCount += readingCount;
+      heldReadingCount += size;
       retryQueue.add(message);
     }
   }
@@ -447,13 +390,13 @@ final class ReadingSubmitter implements UploadListener {
    * fraction of a second ahead. Either of the cluster's clocks may be behind, and both are while
    * journal time stands still.
    */
-  private long computeLastDueSecond() {
+  private long computeLastDueSecond(boolean isFirstTransmission) {
     if (!gateway.delivery.isJournalTimeAdvancing()
         && gateway.getTickMillis() - journalTimeAdvancedMillis >= MIN_STANDSTILL_MILLIS) {
       return Long.MAX_VALUE;
     }
     return Math.max(journalSecond, gateway.getWallClockMillis() / 1000)
-        - (isLive && !isResend ? 0 : 1);
+        - (isFirstTransmission ? 0 : 1);
   }
 
   private void abandonReadings(HeldMessage message, Rejection rejection) {
@@ -466,18 +409,15 @@ final class ReadingSubmitter implements UploadListener {
     if (!message.isFinished()) {
       return;
     }
-    unansweredMessages.remove(createMessageKey(message.connection.id, message.packetId));
+    if (unansweredMessages.remove(createMessageKey(message.connection.id, message.packetId))
+        != null) {
+      message.connection.responder.heldMessageCount--;
+    }
     Rejection rejection = message.rejection;
-    SlotHistory history = message.connection.getDevice().slotHistory;
     if (rejection != null) {
       message.connection.responder.recordRejection(message.packetId, rejection);
     }
     message.connection.responder.completeMessage(message.packetId, 0);
-    if (message.isResend
-        && history != null
-        && !message.connection.responder.isWithheld(message.packetId)) {
-      history.pendingResendCount--;
-    }
   }
 
   private long computeDelayMillis(long token, DeviceConnection connection) {

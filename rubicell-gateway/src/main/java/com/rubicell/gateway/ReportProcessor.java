@@ -1,20 +1,18 @@
 package com.rubicell.gateway;
 
-import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
-
 import com.rubicell.gateway.delivery.BatterySession;
+import com.rubicell.metering.ReadingColumns;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
 import com.rubicell.model.battery.ReportHandler;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.battery.Topic;
+import com.rubicell.mqtt.MqttProtocolException;
 import com.rubicell.protocol.FormatException;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +22,9 @@ final class ReportProcessor implements ReportHandler {
 
   // The state of the message that is being decoded.
   private @Nullable DeviceConnection source;
-  private int messagePacketId;
-  private int messageReadingCount;
 
-  /**
-   * Attachments and detachments that follow a reading, whose session must last until it is
-   * submitted.
-   */
-  private final List<Runnable> deferredSlotChanges = new ArrayList<>();
-
-  /** The battery id that each slot has after those changes, or null if it is detached. */
-  private final Int2ObjectMap<@Nullable String> changingSlots = new Int2ObjectOpenHashMap<>();
+  /** Each has its battery number, as in {@link Device#findSessionByNumber}, for its index. */
+  private final ReadingColumns readings = new ReadingColumns();
 
   ReportProcessor(Gateway gateway) {
     this.gateway = gateway;
@@ -49,11 +39,7 @@ final class ReportProcessor implements ReportHandler {
       int length) {
     boolean isBacklog = topic.kind() == Topic.Kind.BACKLOG;
     source = connection;
-    messagePacketId = packetId;
-    messageReadingCount = 0;
-    deferredSlotChanges.clear();
-    changingSlots.clear();
-    gateway.submitter.beginMessage(connection, packetId, isBacklog);
+    readings.clear();
     try {
       PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
     } catch (FormatException e) {
@@ -62,9 +48,9 @@ final class ReportProcessor implements ReportHandler {
           connection.isResend(),
           PayloadDecoder.mayContainReading(ByteBuffer.wrap(bytes, offset, length)),
           new Rejection(PubAck.PAYLOAD_FORMAT_INVALID, topic.getName() + ": " + e.getMessage()));
-      deferredSlotChanges.forEach(Runnable::run);
       return;
     }
+    int messageReadingCount = readings.getReadingCount();
     connection.limiter.refundReadings(
         connection.getDevice(), messageReadingCount, isBacklog, connection.isResend());
     DeviceConnection subscriber = connection.getDevice().findSubscriber();
@@ -74,8 +60,7 @@ final class ReportProcessor implements ReportHandler {
     if (messageReadingCount == 0) {
       connection.responder.completeMessage(packetId, 0);
     } else {
-      gateway.submitter.submitMessage();
-      deferredSlotChanges.forEach(Runnable::run);
+      gateway.submitter.submitMessage(connection, packetId, isBacklog, readings);
     }
   }
 
@@ -88,6 +73,9 @@ final class ReportProcessor implements ReportHandler {
       StatusExtension extension) {
     BatterySession session = findSession(slot);
     getSource().acceptsBatchedAcknowledgements = extension.acceptsBatchedAcknowledgements();
+    if (extension.checksReasonCodes()) {
+      getSource().enableReasonCodes();
+    }
     if (gateway.advisesFailover && extension.acceptsFailover()) {
       getSource().adviseFailover();
     }
@@ -100,17 +88,36 @@ final class ReportProcessor implements ReportHandler {
 
   @Override
   public void handleReading(int slot, long second, int energyJoules, long instructionIndex) {
-    messageReadingCount++;
-    SlotHistory history = getSource().getDevice().slotHistory;
-    if (history != null && messagePacketId != NO_PACKET_ID) {
-      history.recordReading(messagePacketId, second);
+    if (getSource().getDevice().isHub) {
+      throw new MqttProtocolException(
+          Disconnect.IMPLEMENTATION_SPECIFIC_ERROR,
+          "upgrade the hub: a reading must name its battery_id (binary code 17), but named slot "
+              + slot
+              + ". Keep the readings; see docs/battery-protocol.md");
     }
-    if (changingSlots.containsKey(slot)) {
-      gateway.submitter.holdUnattachedReading(
-          slot, changingSlots.get(slot), second, energyJoules, instructionIndex);
+    readings.addReading(slot, second, energyJoules, instructionIndex);
+  }
+
+  @Override
+  public void handleNamedReading(
+      byte[] batteryId,
+      int offset,
+      int length,
+      long second,
+      int energyJoules,
+      long instructionIndex) {
+    Device device = getSource().getDevice();
+    int number = 0;
+    if (device.hubBatteries != null) {
+      number = device.hubBatteries.internId(batteryId, offset, length);
     } else {
-      gateway.submitter.addReading(slot, second, energyJoules, instructionIndex);
+      var id = new String(batteryId, offset, length, StandardCharsets.US_ASCII);
+      if (!id.equals(device.identity.name())) {
+        throw new FormatException(
+            "battery_id must be " + device.identity.name() + ", but was " + id);
+      }
     }
+    readings.addReading(number, second, energyJoules, instructionIndex);
   }
 
   @Override
@@ -138,28 +145,16 @@ final class ReportProcessor implements ReportHandler {
 
   @Override
   public void handleAttach(int slot, String batteryId) {
-    Device hub = requireHub("attach");
-    gateway.submitter.recordAttachment(slot);
-    changeSlot(slot, batteryId, () -> hub.requestAttachment(slot, batteryId));
+    requireHub("attach").requestAttachment(slot, batteryId);
   }
 
   @Override
   public void handleDetach(int slot) {
-    Device hub = requireHub("detach");
-    changeSlot(slot, null, () -> hub.detachSlot(slot));
-  }
-
-  private void changeSlot(int slot, @Nullable String batteryId, Runnable change) {
-    if (messageReadingCount == 0) {
-      change.run();
-    } else {
-      changingSlots.put(slot, batteryId);
-      deferredSlotChanges.add(change);
-    }
+    requireHub("detach").detachSlot(slot);
   }
 
   private @Nullable BatterySession findSession(int slot) {
-    return changingSlots.containsKey(slot) ? null : getSource().getDevice().findSession(slot);
+    return getSource().getDevice().findSession(slot);
   }
 
   private DeviceConnection getSource() {

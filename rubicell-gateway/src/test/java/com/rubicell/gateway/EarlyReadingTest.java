@@ -179,7 +179,7 @@ class EarlyReadingTest {
     hub.sendAttachments("b2");
     for (int count = 0; count < secondCount; count++) {
       hub.runSeconds(1);
-      hub.sendReport(formatReading(0, fixture.getSecond() - 1, 1));
+      hub.sendReport(formatReading("b2", fixture.getSecond() - 1, 1));
     }
   }
 }

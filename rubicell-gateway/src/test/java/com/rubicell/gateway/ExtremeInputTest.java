@@ -149,9 +149,16 @@ class ExtremeInputTest {
       long index = selectValue(fixture.gateway.getDelivery().getAppliedIndex() - random.nextInt(3));
       switch (random.nextInt(isHub ? 40 : 37)) {
         case 0 -> writer.writeCreditRequest((int) selectValue(10));
-        case 1, 2, 3, 4 ->
-            writer.writeReading(
-                slot, selectValue(fixture.getSecond() - 1), (int) selectValue(1_000), index);
+        case 1, 2, 3, 4 -> {
+          long second = selectValue(fixture.getSecond() - 1);
+          int joules = (int) selectValue(1_000);
+          if (isHub) {
+            byte[] batteryId = {'b', (byte) random.nextInt('1', '6')};
+            writer.writeNamedReading(batteryId, 0, batteryId.length, second, joules, index);
+          } else {
+            writer.writeReading(slot, second, joules, index);
+          }
+        }
         case 37, 38 -> writer.writeAttach(slot, "b" + random.nextInt(1, 6));
         case 39 -> writer.writeDetach(slot);
         default -> {

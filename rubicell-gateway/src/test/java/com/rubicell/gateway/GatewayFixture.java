@@ -91,19 +91,11 @@ final class GatewayFixture {
 
   private Gateway startGateway(NodeId nodeId) {
     environments.put(nodeId, simulation.startNode(nodeId));
-    var started =
-        new Gateway(
-            getEnvironment(nodeId),
-            settings,
-            new Revocations(),
-            () -> List.of(GATEWAY, SECOND_GATEWAY));
-    getDisk(nodeId).attach(getEnvironment(nodeId));
-    started.persistSlotTables(getDisk(nodeId));
-    return started;
-  }
-
-  SimulatedDisk getDisk(NodeId nodeId) {
-    return disks.computeIfAbsent(nodeId, _ -> new SimulatedDisk(simulation));
+    return new Gateway(
+        getEnvironment(nodeId),
+        settings,
+        new Revocations(),
+        () -> List.of(GATEWAY, SECOND_GATEWAY));
   }
 
   long getSecond() {

@@ -9,8 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GatewayReportTest {
@@ -89,11 +89,11 @@ class GatewayReportTest {
   @Test
   void forgetsTheRefusalOfARejectedMessage() {
     JsonClient hub = connectHub();
-    hub.sendReport("[" + formatReading(700, 1, 1) + "," + formatReading(1, second, 1) + "]");
-    hub.expectPacket("PUBACK", 0x87, "slot 1");
+    hub.sendReport("[" + formatReading("b2", 1, 1) + "," + formatReading("b9", second, 1) + "]");
+    hub.expectPacket("PUBACK", 0x87, "b9");
 
     hub.reusePacketId();
-    hub.sendReport(formatReading(700, second, 1));
+    hub.sendReport(formatReading("b2", second, 1));
 
     hub.expectPacket("PUBACK", 0, "");
   }
@@ -103,7 +103,7 @@ class GatewayReportTest {
     JsonClient hub = connectHub();
 
     hub.sendReport(
-        "[" + formatReading(700, second, 1) + ",{'type':'attach','slot':1,'battery_id':'b3'},7]");
+        "[" + formatReading("b2", second, 1) + ",{'type':'attach','slot':1,'battery_id':'b3'},7]");
 
     hub.expectPacket("PUBACK", 0x99, "record 3");
     assertEquals(1, hub.awaitEvent("attached").get("slot").asInt());
@@ -115,9 +115,15 @@ class GatewayReportTest {
 
     battery.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
     battery.expectPacket("PUBACK", 0x99, "only a hub");
+    battery.sendReport(formatReading("b2", second, 1));
     battery.sendReport(formatReading(1, second, 1));
     battery.runSeconds(30);
-    battery.expectPacket("DISCONNECT", 0x87, "slot 1");
+    assertEquals(List.of(), battery.takeReasonCodes());
+    battery.awaitEvent("error");
+    assertTrue(battery.awaitEvent("error").toString().contains("must be b1, but was b2"));
+    assertTrue(battery.awaitEvent("error").toString().contains("slot 1"));
+    battery.awaitEvent("DISCONNECT");
+    assertEquals(0, countCommittedReadings());
   }
 
   @Test
@@ -129,20 +135,26 @@ class GatewayReportTest {
     assertEquals(
         "battery_id b4 is not enrolled to hub h1",
         hub.awaitEvent("detached").get("reason").asText());
-    hub.sendReport(formatReading(1, second, 1));
-    hub.expectPacket("PUBACK", 0x87, "slot 1");
-    hub.sendReport(formatReading(700, second, 99_999));
+    hub.sendReport(formatReading("b4", second, 1));
+    hub.expectPacket("PUBACK", 0x83, "other_hub");
+    assertEquals("b4", hub.awaitEvent("reading_refused").get("battery_id").asText());
+    hub.sendReport(formatReading("b2", second, 99_999));
 
-    assertEquals(700, hub.awaitEvent("reading_refused").get("slot").asInt());
+    assertEquals("b2", hub.awaitEvent("reading_refused").get("battery_id").asText());
+    assertEquals(0, countCommittedReadings());
   }
 
   @Test
-  void countsEachReadingOfAMessageForTheBatteryThatThenHadItsSlot() {
+  void countsEachReadingOfAMessageThatReassignsASlot() {
     JsonClient hub = connectHub();
-    String reading = formatReading(700, second, 1);
+    String reading = formatReading("b2", second, 1);
 
     hub.sendReport(
-        "[" + reading + ",{'type':'attach','slot':700,'battery_id':'b3'}," + reading + "]");
+        "["
+            + reading
+            + ",{'type':'attach','slot':700,'battery_id':'b3'},"
+            + formatReading("b3", second, 1)
+            + "]");
 
     hub.expectPacket("PUBACK", 0, "");
     assertEquals(2, countCommittedReadings());
@@ -156,8 +168,8 @@ class GatewayReportTest {
     fixture.importRows(GatewayFixture.createRow("b2", "h2"));
 
     assertEquals(700, hub.awaitEvent("detached").get("slot").asInt());
-    hub.sendReport(formatReading(700, second, 1));
-    hub.expectPacket("PUBACK", 0x87, "slot 700");
+    hub.sendReport(formatReading("b2", fixture.getSecond() + 1, 1));
+    hub.expectPacket("PUBACK", 0x83, "after_hub_change");
   }
 
   @Test
@@ -204,7 +216,7 @@ class GatewayReportTest {
     hub.sendReport("{'type':'credit_request','reading_count':100000}");
     assertEquals(2000, hub.awaitEvent("credit").get("reading_count").asInt());
 
-    sendBacklog(hub, 700, 2000);
+    sendBacklog(hub, "b2", 2000);
     hub.sendReport("{'type':'credit_request','reading_count':100000}");
 
     assertEquals(4000, hub.awaitEvent("credit").get("reading_count").asInt());
@@ -219,7 +231,7 @@ class GatewayReportTest {
       battery.sendReport("{'type':'credit_request','reading_count':100000}");
       battery.expectPacket("PUBACK", 0, "");
       int credit = battery.awaitEvent("credit").get("reading_count").asInt();
-      sendBacklog(battery, 0, credit);
+      sendBacklog(battery, "b1", credit);
       battery.expectPacket("PUBACK", 0, "");
     }
 
@@ -227,12 +239,8 @@ class GatewayReportTest {
     assertEquals(8000, fixture.gateway.getUploader().getStatistics().duplicateCount());
   }
 
-  private void sendBacklog(JsonClient client, int slot, int readingCount) {
-    String readings =
-        LongStream.range(second - readingCount, second)
-            .mapToObj(value -> formatReading(slot, value, 1))
-            .toList()
-            .toString();
+  private void sendBacklog(JsonClient client, String batteryId, int readingCount) {
+    String readings = JsonClient.formatReadings(batteryId, second, readingCount);
     client.sendBytes(client.encodePublish("v1/json/backlog", readings));
   }
 

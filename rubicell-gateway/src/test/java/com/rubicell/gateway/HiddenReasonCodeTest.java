@@ -8,58 +8,55 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hub that may take every PUBACK for success must get none for a reading that it has to keep. */
 class HiddenReasonCodeTest {
   private final GatewayFixture fixture = new GatewayFixture();
-  private final String reading = formatReading(7, fixture.getSecond(), 1);
+  private final String reading = formatReading("b9", fixture.getSecond(), 1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void disconnectsAHubThatSendsNothingAfterAnUnattachedReading(boolean hasPublished) {
+  void disconnectsAHubThatSendsNothingAfterAReadingOfAnUnknownBattery(boolean hasPublished) {
     JsonClient hub = connectHub("publisher");
     if (hasPublished) {
       hub.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
       hub.expectPacket("PUBACK", 0, "");
     }
-    assertUnattachedReadingIsWithheld(hub);
+    hub.sendReport(reading);
+    hub.runSeconds(35);
+    hub.expectPacket("DISCONNECT", 0x87, "b9 is not enrolled");
+    assertEquals(List.of(), hub.takeReasonCodes());
   }
 
-  @Test
-  void answersMqttJsOnlyUntilItSubscribes() {
-    JsonClient hub = connectHub("mqttjs_0123abcd");
-    for (int count = 0; count < 2; count++) {
-      hub.resendMessage("report", reading);
-      hub.expectPacket("PUBACK", 0x87, "not attached");
-    }
-    hub.sendSubscribe();
-    assertUnattachedReadingIsWithheld(hub);
-  }
-
-  /** MQTT.js sends no attachment until its resends are answered. */
-  @Test
-  void answersABlockedHubWithItsOwnClientIdWhoseSlotsAreUnknown() {
-    JsonClient hub = connectHub("publisher");
-    hub.resendMessage("report", reading);
-    hub.answerProbe(/* writesReasonCode= */ true);
-    hub.runSeconds(2);
-    assertEquals(List.of(0x87), hub.takeReasonCodes());
+  @ParameterizedTest
+  @ValueSource(strings = {"mqttjs_0123abcd", "publisher", ""})
+  void infersNothingFromAClientIdOrAResend(String clientId) {
+    JsonClient hub = connectHub(clientId);
 
     hub.resendMessage("report", reading);
-    hub.runSeconds(1);
-    assertEquals(List.of(0x87), hub.takeReasonCodes());
-  }
+    hub.resendMessage("report", "[" + reading + ",7]");
 
-  @Test
-  void withholdsTheAnswerFromAHubThatAnswersTheProbeAsPaho() {
-    JsonClient hub = connectHub("publisher");
-    hub.resendMessage("report", reading);
-    hub.answerProbe(/* writesReasonCode= */ false);
     hub.runSeconds(20);
     assertTrue(hub.isOpen());
     assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
+  @Test
+  void answersWithheldAndLaterMessagesOnceAStatusAsksForReasonCodes() {
+    JsonClient hub = connectHub("publisher");
+    hub.resendMessage("report", reading);
+    hub.resendMessage("report", "[" + reading + ",7]");
+    hub.sendSubscribe();
+    hub.runSeconds(7);
+
+    hub.sendReport(
+        "{'type':'extended_status','boot_id':7,'uptime_ms':1,'soc_wh':1,"
+            + "'max_charge_w':1,'max_discharge_w':1,'features':8}");
+    hub.sendReport(reading);
+
+    hub.runSeconds(3);
+    assertEquals(List.of(0x99, 0, 0x87, 0x87), hub.takeReasonCodes());
   }
 
   @Test
@@ -93,45 +90,11 @@ class HiddenReasonCodeTest {
     hub.awaitEvent("error");
   }
 
-  @ParameterizedTest
-  @CsvSource({"hub:h1, report, 0x99", "hub:h1, reports, 0x90", "battery:b1, report, 0x99"})
-  void answersAnInvalidResendOfMqttJs(String identity, String topicKind, int expectedCode) {
-    JsonClient client = connectClient(identity, "mqttjs_0123abcd");
-
-    client.resendMessage(topicKind, "[" + reading + ",7]");
-
-    client.runSeconds(1);
-    assertEquals(List.of(expectedCode), client.takeReasonCodes());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"hub:h1, true", "hub:h1, false", "battery:b1, true", "battery:b1, false"})
-  void answersAnInvalidResendOnlyIfTheProbeFindsMqttJs(String identity, boolean writesReasonCode) {
-    JsonClient client = connectClient(identity, "publisher");
-    client.resendMessage("report", "[" + reading + ",7]");
-
-    client.answerProbe(writesReasonCode);
-
-    client.runSeconds(12);
-    assertEquals(writesReasonCode ? List.of(0x99) : List.of(), client.takeReasonCodes());
-  }
-
-  private JsonClient connectHub(String clientId) {
-    return connectClient("hub:h1", clientId);
-  }
-
   /** Connects without Request Problem Information. */
-  private JsonClient connectClient(String identity, String clientId) {
+  private JsonClient connectHub(String clientId) {
     var client = new JsonClient(fixture, Optional.empty());
-    client.sendPacket(JsonClient.createConnect(identity).clientId(clientId).build());
+    client.sendPacket(JsonClient.createConnect("hub:h1").clientId(clientId).build());
     client.expectPacket("CONNACK", 0, "");
     return client;
-  }
-
-  private void assertUnattachedReadingIsWithheld(JsonClient hub) {
-    hub.sendReport(reading);
-    hub.runSeconds(35);
-    hub.expectPacket("DISCONNECT", 0x87, "not attached");
-    assertEquals(List.of(), hub.takeReasonCodes());
   }
 }

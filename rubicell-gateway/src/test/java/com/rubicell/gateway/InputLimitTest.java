@@ -21,7 +21,7 @@ class InputLimitTest {
   @Test
   void acknowledgesAFullWindowOfResentBacklog() {
     for (int count = 0; count < 20; count++) {
-      battery.resendMessage("backlog", formatReadings(0, endSecond, 2000));
+      battery.resendMessage("backlog", formatReadings("b1", endSecond, 2000));
     }
 
     battery.runSeconds(12);
@@ -41,7 +41,7 @@ class InputLimitTest {
       for (int count = 0; count < 2000; count += readingsPerMessage) {
         publisher.sendBytes(
             publisher.encodePublish(
-                "v1/json/backlog", formatReadings(0, endSecond, readingsPerMessage)));
+                "v1/json/backlog", formatReadings("b1", endSecond, readingsPerMessage)));
         fixture.simulation.runFor(Duration.ofMillis(1));
       }
     }
@@ -59,7 +59,7 @@ class InputLimitTest {
     for (int count = 0; count < messageCount; count++) {
       battery.sendBytes(
           battery.encodePublish(
-              "v1/json/backlog", formatReadings(0, endSecond, readingsPerMessage)));
+              "v1/json/backlog", formatReadings("b1", endSecond, readingsPerMessage)));
     }
 
     battery.expectPacket("DISCONNECT", expectedCode, "");
@@ -71,8 +71,8 @@ class InputLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"battery:b1", "hub:h1"})
-  void reducesTheCreditOfAClientWhoseLinkIsTooNarrowForIt(String identity) {
+  @CsvSource({"battery:b1, b1", "hub:h1, b2"})
+  void reducesTheCreditOfAClientWhoseLinkIsTooNarrowForIt(String identity, String batteryId) {
     JsonClient client = JsonClient.connectSubscriber(fixture, identity);
     assertEquals(2000, requestCredit(client));
     fixture.simulation.runFor(Duration.ofSeconds(6));
@@ -83,7 +83,8 @@ class InputLimitTest {
     for (int expectedCount : new int[] {125, 250, 500, 1000, 2000}) {
       assertEquals(expectedCount, requestCredit(client));
       client.sendBytes(
-          client.encodePublish("v1/json/backlog", formatReadings(0, endSecond, expectedCount)));
+          client.encodePublish(
+              "v1/json/backlog", formatReadings(batteryId, endSecond, expectedCount)));
     }
   }
 
@@ -94,7 +95,8 @@ class InputLimitTest {
     assertEquals(125, requestCredit(battery));
     battery.runSeconds(2);
 
-    battery.sendBytes(battery.encodePublish("v1/json/backlog", formatReadings(0, endSecond, 125)));
+    battery.sendBytes(
+        battery.encodePublish("v1/json/backlog", formatReadings("b1", endSecond, 125)));
 
     assertTrue(requestCredit(battery) > 150);
   }
@@ -102,7 +104,8 @@ class InputLimitTest {
   @Test
   void reducesACreditOnlyToThePartThatArrivedInTime() {
     requestCredit(battery);
-    battery.sendBytes(battery.encodePublish("v1/json/backlog", formatReadings(0, endSecond, 1000)));
+    battery.sendBytes(
+        battery.encodePublish("v1/json/backlog", formatReadings("b1", endSecond, 1000)));
 
     battery.runSeconds(4);
 
@@ -135,7 +138,7 @@ class InputLimitTest {
   @Test
   void chargesResendsBeyondOneWindow() {
     for (int count = 0; count < 1500; count++) {
-      battery.resendMessage("backlog", formatReadings(0, endSecond, 1));
+      battery.resendMessage("backlog", formatReadings("b1", endSecond, 1));
       fixture.simulation.runFor(Duration.ofMillis(1));
     }
 

@@ -31,7 +31,6 @@ import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -114,6 +113,10 @@ final class JsonClient {
         .formatted(slot, second, joules);
   }
 
+  static String formatReading(String batteryId, long second, int joules) {
+    return formatReading(0, second, joules).replace("'slot':0", "'battery_id':'" + batteryId + "'");
+  }
+
   void sendSubscribe() {
     sendPacket(
         MqttMessageBuilders.subscribe()
@@ -132,23 +135,6 @@ final class JsonClient {
     byte[] packet = encodePublish("v1/json/" + topicKind, json);
     packet[0] |= 0x08;
     sendBytes(packet);
-  }
-
-  /** Answers the {@link LibraryProbe}. MQTT.js writes a reason code, and Paho does not. */
-  void answerProbe(boolean writesReasonCode) {
-    awaitEvent("PUBLISH QoS 2");
-    sendBytes(HexFormat.of().parseHex(writesReasonCode ? "500400010000" : "50020001"));
-    awaitEvent("PUBREL");
-    sendBytes(HexFormat.of().parseHex(writesReasonCode ? "700400010000" : "70020001"));
-  }
-
-  /** Continues the packet ids of {@code previous}, as a library does when it reconnects. */
-  void continuePacketIds(JsonClient previous) {
-    lastPacketId = previous.lastPacketId;
-  }
-
-  void setLastPacketId(int packetId) {
-    lastPacketId = packetId;
   }
 
   void reusePacketId() {
@@ -201,9 +187,9 @@ final class JsonClient {
     return codes;
   }
 
-  static String formatReadings(int slot, long endSecond, int readingCount) {
+  static String formatReadings(String batteryId, long endSecond, int readingCount) {
     return LongStream.range(endSecond - readingCount, endSecond)
-        .mapToObj(second -> formatReading(slot, second, 1))
+        .mapToObj(second -> formatReading(batteryId, second, 1))
         .toList()
         .toString();
   }
@@ -296,13 +282,7 @@ final class JsonClient {
       assertTrue(message.decoderResult().isSuccess(), message.decoderResult()::toString);
       assertNotEquals(MqttMessageType.PINGREQ, message.fixedHeader().messageType());
       if (message instanceof MqttPublishMessage publish) {
-        if (publish.fixedHeader().qosLevel() == MqttQoS.EXACTLY_ONCE) {
-          addPacket("PUBLISH QoS 2", (byte) 0, MqttProperties.NO_PROPERTIES);
-        }
         addRecords(publish);
-      } else if (message.fixedHeader().messageType() == MqttMessageType.PUBREL) {
-        addPacket(
-            message.fixedHeader().messageType().name(), (byte) 0, MqttProperties.NO_PROPERTIES);
       } else if (message.fixedHeader().messageType() == MqttMessageType.PINGRESP) {
         pingResponseCount++;
       } else if (message.variableHeader() instanceof MqttConnAckVariableHeader header) {

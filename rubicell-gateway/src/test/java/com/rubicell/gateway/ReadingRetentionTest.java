@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Situations in which a battery must not be told to delete a reading. */
 class ReadingRetentionTest {
@@ -93,8 +91,8 @@ class ReadingRetentionTest {
     fixture.simulation.getNetwork().isolateNodes(List.of(GatewayFixture.GATEWAY));
 
     for (int offset = 0; offset < 10; offset++) {
-      sendRecords(hub, formatReading(0, second + offset, 1));
-      sendRecords(hub, formatReading(1, second + offset, 99_999));
+      sendRecords(hub, formatReading("b3", second + offset, 1));
+      sendRecords(hub, formatReading("b2", second + offset, 99_999));
       fixture.simulation.runFor(Duration.ofSeconds(1));
     }
 
@@ -112,58 +110,9 @@ class ReadingRetentionTest {
     fixture.getEnvironment(GatewayFixture.GATEWAY).setWallClockOffsetMillis(offsetMillis);
     fixture.simulation.runFor(Duration.ofSeconds(3));
 
-    sendRecords(hub, formatReading(0, second + 86_400, 1), formatReading(0, second + 600, 1));
+    sendRecords(hub, formatReading("b3", second + 86_400, 1), formatReading("b3", second + 600, 1));
 
     hub.expectPacket("PUBACK", 0x97, "cannot be checked yet");
-    assertEquals(1, countCommittedReadings());
-  }
-
-  @Test
-  void holdsAMessageThatIsResentBeforeItsSlotIsAttached() {
-    var hub = new JsonClient(fixture, Optional.empty());
-    hub.sendPacket(JsonClient.createConnect("hub:h1").build());
-    sendRecords(hub, formatReading(5, second, 1), "{'type':'credit_request','reading_count':9}");
-    hub.sendSubscribe();
-    fixture.simulation.runFor(Duration.ofSeconds(2));
-    assertEquals(Optional.empty(), hub.findEvent("PUBACK"));
-
-    hub.sendReport(formatAttach(5, "b2"));
-
-    hub.expectPacket("PUBACK", 0, "");
-    hub.expectPacket("PUBACK", 0, "");
-    assertEquals(1, countCommittedReadings());
-    hub.sendReport(formatReading(6, second, 1));
-    hub.runSeconds(30);
-    hub.expectPacket("DISCONNECT", 0x87, "slot 6");
-    assertEquals(Optional.empty(), hub.findEvent("PUBACK"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"b2", "unknown"})
-  void rejectsAHeldReadingOnceItsSlotHasAnotherBattery(String batteryId) {
-    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
-
-    sendRecords(hub, formatAttach(0, batteryId), formatReading(0, second, 1));
-    sendRecords(hub, formatAttach(0, "b3"));
-
-    hub.expectPacket("PUBACK", 0, "");
-    hub.expectPacket("PUBACK", 0x87, "slot 0 changed from battery_id " + batteryId + " to b3");
-    assertEquals(0, countCommittedReadings());
-  }
-
-  @Test
-  void rejectsAMessageWithHeldReadingsOfTwoBatteriesInOneSlot() {
-    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
-
-    sendRecords(
-        hub,
-        formatAttach(0, "b2"),
-        formatReading(0, second, 1),
-        formatAttach(0, "b3"),
-        formatReading(0, second + 1, 2),
-        formatAttach(0, "b2"));
-
-    hub.expectPacket("PUBACK", 0x87, "slot 0 changed");
     assertEquals(1, countCommittedReadings());
   }
 
@@ -174,7 +123,7 @@ class ReadingRetentionTest {
     fixture.pauseNodes(fixture.settings.getMeteringReplicas(1));
     String backlog =
         LongStream.range(second - 2000, second)
-            .mapToObj(value -> formatReading(0, value, 1))
+            .mapToObj(value -> formatReading("b3", value, 1))
             .toList()
             .toString();
     for (int messageCount = 0; messageCount < 131; ) {
@@ -190,7 +139,8 @@ class ReadingRetentionTest {
     }
 
     for (int offset = 0; offset < 300; offset++) {
-      sendRecords(hub, formatReading(0, second + offset, 1), formatReading(1, second + offset, 1));
+      sendRecords(
+          hub, formatReading("b3", second + offset, 1), formatReading("b2", second + offset, 1));
       battery.sendReport("{'type':'credit_request','reading_count':2000}");
       assertEquals(2000, battery.awaitEvent("credit").get("reading_count").asInt());
       fixture.simulation.runFor(Duration.ofSeconds(1));
@@ -207,8 +157,8 @@ class ReadingRetentionTest {
   void answersAHubsMessagesThatWereQueuedBeforeTheirShardStalled() {
     JsonClient hub = connectHub();
     fixture.pauseNodes(fixture.settings.getMeteringReplicas(1));
-    sendRecords(hub, formatReading(0, second, 1), formatReading(1, second, 1));
-    hub.sendBytes(hub.encodePublish("v1/json/backlog", formatReading(0, second - 9, 1)));
+    sendRecords(hub, formatReading("b3", second, 1), formatReading("b2", second, 1));
+    hub.sendBytes(hub.encodePublish("v1/json/backlog", formatReading("b3", second - 9, 1)));
 
     hub.runSeconds(4);
 
@@ -218,7 +168,7 @@ class ReadingRetentionTest {
     assertEquals(List.of(), hub.takeReasonCodes());
   }
 
-  /** Slot 0 is in shard 1, and slot 1 in shard 0. */
+  /** Battery b3 is in shard 1, and b2 in shard 0. */
   private JsonClient connectHub() {
     JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
     sendRecords(hub, formatAttach(0, "b3"), formatAttach(1, "b2"));

@@ -18,7 +18,9 @@ public enum ReadingRefusal {
   /** Its instruction index is negative. */
   INVALID_INSTRUCTION_INDEX,
   /** The battery had left the reporting hub before its second. */
-  AFTER_HUB_CHANGE;
+  AFTER_HUB_CHANGE,
+  /** The battery belonged to another hub in its second, and not to the reporting one before. */
+  OTHER_HUB;
 
   /** Returns the name used in replies to batteries, such as {@code in_future}. */
   public String getLabel() {

@@ -9,7 +9,6 @@ import com.rubicell.gateway.MqttListener;
 import com.rubicell.gateway.delivery.DeliveryStatistics;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadStatistics;
-import com.rubicell.node.storage.FileDisk;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
@@ -63,8 +62,6 @@ final class GatewayNode {
             context.getSettings(),
             context.getRevocations(),
             gatewaySource);
-    gateway.persistSlotTables(
-        new FileDisk(context.getDataDirectory(), context.getEnvironment()::execute));
     GatewayOptions options = context.getSection("gateway", GatewayOptions.class);
     var listener =
         new MqttListener(

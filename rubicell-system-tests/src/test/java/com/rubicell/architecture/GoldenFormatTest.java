@@ -50,9 +50,7 @@ class GoldenFormatTest {
           "PeriodIndex$Snapshot",
           "period-index",
           "ReplicaMetadata",
-          "replica-metadata",
-          "SlotTableFile$Content",
-          "slot-tables");
+          "replica-metadata");
 
   private static final Map<String, Class<?>> TYPES_BY_FILE_NAME = findTypes();
 

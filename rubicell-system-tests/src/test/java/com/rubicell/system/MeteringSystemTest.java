@@ -226,7 +226,7 @@ final class MeteringSystemTest {
             getGatewayPort(0),
             issueCredentials(AccessRole.HUB, hubId),
             batteryId,
-            formatReading(second, 123),
+            formatReading(second, 123).replace("{", "{\"battery_id\":\"" + batteryId + "\","),
             options);
 
     waitUntil("the hub has its acknowledgement", () -> !hub.isAlive());

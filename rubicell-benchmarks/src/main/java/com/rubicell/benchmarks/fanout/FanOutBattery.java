@@ -136,6 +136,11 @@ final class FanOutBattery extends ClientConnection implements CommandHandler {
   }
 
   @Override
+  public void handleNamedReadingRefused(String batteryId, long second, String reason) {
+    handleReadingRefused(0, second, reason);
+  }
+
+  @Override
   public void handleReadingRefused(int slot, long second, String reason) {
     handleError(reason);
   }

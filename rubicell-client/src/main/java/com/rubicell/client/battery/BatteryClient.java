@@ -1,5 +1,6 @@
 package com.rubicell.client.battery;
 
+import com.rubicell.model.battery.PayloadFormat;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.security.AccessRole;
@@ -68,6 +69,7 @@ public final class BatteryClient {
   private final BatteryClientOptions options;
   private final List<BatteryDevice> devices;
   private final Consumer<String> failureListener;
+  private final BatteryIds ids;
   private final ReadingStore store;
   private final @Nullable OutboxRecorder recorder;
   private final GatewaySelector selector;
@@ -105,7 +107,7 @@ public final class BatteryClient {
    *
    * @param devices the batteries, whose positions in the list are their slots
    * @param outbox keeps the unacknowledged readings. Those of an earlier client are sent for their
-   *     own batteries, in whatever order {@code devices} now has them.
+   *     own batteries, in whatever order {@code devices} now has them, and also if it lacks them.
    * @param failureListener receives a description of each failed connection, rejected message,
    *     invalid status, exception of a device and failure of the outbox
    */
@@ -148,7 +150,14 @@ public final class BatteryClient {
     this.selector = new GatewaySelector(options.gateways(), options.preferredGateway(), random);
     this.random = random;
     this.phaseMillis = random.nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
-    this.store = new ReadingStore(this.devices);
+    this.ids =
+        new BatteryIds(
+            devices.size(),
+            slot -> isHub ? this.devices.get(slot).getBatteryId() : options.identity().name());
+    boolean hasLongReadings = isHub && options.format() == PayloadFormat.JSON;
+    this.store =
+        new ReadingStore(
+            this.devices, ProtocolLimits.MESSAGE_READING_COUNT / (hasLongReadings ? 2 : 1));
     this.recorder =
         switch (outbox) {
           case ReadingOutbox.MemoryOnly _ -> null;
@@ -156,8 +165,8 @@ public final class BatteryClient {
               new OutboxRecorder(
                   directory,
                   store,
-                  devices.size(),
-                  slot -> isHub ? this.devices.get(slot).getBatteryId() : options.identity().name(),
+                  ids,
+                  isHub,
                   failure -> failureListener.accept(options.identity() + ": " + failure));
         };
   }
@@ -523,7 +532,7 @@ public final class BatteryClient {
             eventLoop,
             options.connector(),
             (stream, address) ->
-                new GatewayConnection(stream, address, this, options, devices, store));
+                new GatewayConnection(stream, address, this, options, devices, ids, store));
     attempt.addHandshake(List.of(gateway).iterator());
     return attempt;
   }

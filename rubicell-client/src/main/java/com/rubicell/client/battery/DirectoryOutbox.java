@@ -35,7 +35,7 @@ final class DirectoryOutbox implements ReadingOutbox {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("reading-outbox").daemon().factory());
   private final List<String> failures = new ArrayList<>();
-  private @Nullable Map<String, ReadingQueue> loadedReadings = new LinkedHashMap<>();
+  private @Nullable Map<String, ReadingQueue> loadedReadings;
   private Map<String, ReadingQueue> unwrittenReadings = new LinkedHashMap<>();
   private boolean replacesFile;
   private boolean isWriteScheduled;
@@ -53,6 +53,7 @@ final class DirectoryOutbox implements ReadingOutbox {
       if (channel.tryLock() == null) {
         throw new IOException("the outbox " + directory + " is open in another process");
       }
+      loadedReadings = new LinkedHashMap<>();
       long damagedCount = file.loadReadings(loadedReadings);
       if (damagedCount > 0) {
         failures.add("ignored %d damaged lines of %s".formatted(damagedCount, file.getPath()));

@@ -39,6 +39,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** One MQTT connection of a {@link BatteryClient}. */
 final class GatewayConnection extends MqttConnection implements CommandHandler {
@@ -77,10 +78,17 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   private final Identity identity;
   private final PayloadFormat format;
   private final List<? extends BatteryDevice> devices;
+  private final BatteryIds ids;
   private final ReadingStore store;
   private final ReportWriter reports;
   private final BitSet attachedSlots = new BitSet();
+
+  /** The slots without an attachment whose readings can be sent. */
   private final BitSet refusedSlots = new BitSet(0);
+
+  /** The slots whose device has given no valid id. */
+  private final BitSet unnamedSlots = new BitSet(0);
+
   private final Int2IntMap refusalCountBySlot = new Int2IntOpenHashMap(0);
   private final SilenceDetector silence = new SilenceDetector();
   private String closeReason = "the gateway closed the connection";
@@ -105,6 +113,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       BatteryClient client,
       BatteryClientOptions options,
       List<? extends BatteryDevice> devices,
+      BatteryIds ids,
       ReadingStore store) {
     super(stream, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
     this.address = address;
@@ -112,6 +121,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     this.identity = options.identity();
     this.format = options.format();
     this.devices = devices;
+    this.ids = ids;
     this.store = store;
     this.reports = new ReportWriter(format);
   }
@@ -172,8 +182,9 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
         && ++silentSeconds > timeoutSeconds + ByteStream.getInputLagMillis() / 1000) {
       closeWithReason("the gateway did not respond for " + timeoutSeconds + " s");
     } else if (++ageSeconds % ATTACH_RETRY_SECONDS == 0) {
-      int[] slots = refusedSlots.stream().toArray();
+      int[] slots = IntStream.concat(refusedSlots.stream(), unnamedSlots.stream()).toArray();
       refusedSlots.clear();
+      unnamedSlots.clear();
       Arrays.stream(slots).forEach(this::requestAttachment);
       trimBuffers();
     } else if (getExcessRoundTripMillis() > 0
@@ -191,7 +202,8 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       return;
     }
     boolean hasPendingAttachment =
-        attachedSlots.cardinality() + refusedSlots.cardinality() < devices.size();
+        attachedSlots.cardinality() + refusedSlots.cardinality() + unnamedSlots.cardinality()
+            < ids.getSlotCount();
     long remainingMillis =
         silence.computeDeadlineMillis(
                 roundTripMillis, unacknowledgedCount != 0 || hasPendingAttachment)
@@ -316,7 +328,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     isEstablished = true;
     silentSeconds = 0;
     if (identity.role() == AccessRole.HUB) {
-      for (int slot = 0; slot < devices.size(); slot++) {
+      for (int slot = 0; slot < ids.getSlotCount(); slot++) {
         requestAttachment(slot);
       }
     } else {
@@ -330,11 +342,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     int remainingCount = Math.min(readingCount, ProtocolLimits.MAX_CREDIT);
     while (remainingCount > 0
         && store.getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
-      ReadingQueue message =
-          store.takeBacklog(
-              selectBacklogSlots(),
-              attachedSlots,
-              Math.min(remainingCount, ProtocolLimits.MESSAGE_READING_COUNT));
+      ReadingQueue message = store.takeBacklog(selectBacklogSlots(), attachedSlots, remainingCount);
       if (message.getReadingCount() == 0) {
         break;
       }
@@ -363,13 +371,24 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       client.handleSlotDetached(this, slot);
       requestAttachment(slot);
     } else {
-      refusedSlots.set(slot);
-      // A deferral may have been temporary. The interval doubles, since it may also be final.
-      if (Integer.bitCount(refusalCountBySlot.mergeInt(slot, 1, Integer::sum)) == 1) {
-        store.clearDeferral(slot);
-      }
+      refuseSlot(slot);
       client.reportFailure(reason);
     }
+  }
+
+  private void refuseSlot(int slot) {
+    refusedSlots.set(slot);
+    // A deferral may have been temporary. The interval doubles, since it may also be final.
+    if (Integer.bitCount(refusalCountBySlot.mergeInt(slot, 1, Integer::sum)) == 1) {
+      store.clearDeferral(slot);
+    }
+  }
+
+  @Override
+  public void handleNamedReadingRefused(String batteryId, long second, String reason) {
+    store.recordRefusal(ids.findSlot(batteryId), second, reason);
+    client.reportFailure(
+        "the reading of " + batteryId + " for second " + second + " was refused: " + reason);
   }
 
   @Override
@@ -474,17 +493,16 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     }
   }
 
-  /** The gateway drops the records after an invalid one, so such a slot counts as refused. */
+  /** The gateway drops the records after an invalid one, so an invalid id is not sent. */
   private void requestAttachment(int slot) {
+    if (slot >= devices.size()) {
+      refuseSlot(slot);
+      return;
+    }
     try {
-      String batteryId = devices.get(slot).getBatteryId();
-      if (!ProtocolLimits.BATTERY_ID.matcher(batteryId).matches()) {
-        throw new IllegalArgumentException(
-            "battery_id must match " + ProtocolLimits.BATTERY_ID + ", but was " + batteryId);
-      }
-      prepareRecord().writeAttach(slot, batteryId);
+      prepareRecord().writeAttach(slot, ids.getId(slot));
     } catch (RuntimeException e) {
-      refusedSlots.set(slot);
+      unnamedSlots.set(slot);
       client.reportDeviceFailure(slot, e);
     }
   }
@@ -509,11 +527,15 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
             ? BACKLOG_WRITERS.get().computeIfAbsent(format, ReportWriter::new)
             : reports;
     for (int row = 0; row < message.getReadingCount(); row++) {
-      writer.writeReading(
-          message.getSlot(row),
-          message.getSecond(row),
-          message.getEnergyJoules(row),
-          message.getInstructionIndex(row));
+      if (identity.role() == AccessRole.HUB) {
+        ids.writeReading(writer, message, row);
+      } else {
+        writer.writeReading(
+            0,
+            message.getSecond(row),
+            message.getEnergyJoules(row),
+            message.getInstructionIndex(row));
+      }
     }
     if (message.getReadingCount() > 0) {
       unacknowledgedCount++;

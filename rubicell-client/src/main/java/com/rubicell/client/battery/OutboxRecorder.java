@@ -1,10 +1,8 @@
 package com.rubicell.client.battery;
 
-import com.rubicell.model.battery.ProtocolLimits;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,58 +16,53 @@ final class OutboxRecorder {
 
   private final DirectoryOutbox outbox;
   private final ReadingStore store;
-  private final IntFunction<String> idSupplier;
-  private final @Nullable String[] idsBySlot;
+  private final BatteryIds ids;
   private final Consumer<String> failureListener;
-
-  /** The stored readings of batteries that the client does not have. */
-  private final Map<String, ReadingQueue> unassignedReadings;
-
   private long storedCount;
 
-  /** Moves the outbox's readings to the backlog of their batteries' present slots. */
+  /**
+   * Moves the outbox's readings to the backlog of their batteries' present slots. A battery without
+   * a device gets an additional slot.
+   *
+   * @throws IllegalArgumentException if there is such a battery, and the client is not a hub
+   */
   OutboxRecorder(
       DirectoryOutbox outbox,
       ReadingStore store,
-      int slotCount,
-      IntFunction<String> idSupplier,
+      BatteryIds ids,
+      boolean isHub,
       Consumer<String> failureListener) {
     this.outbox = outbox;
     this.store = store;
-    this.idSupplier = idSupplier;
-    this.idsBySlot = new String[slotCount];
+    this.ids = ids;
     this.failureListener = failureListener;
-    unassignedReadings = outbox.takeLoadedReadings();
-    storedCount = countUnassignedReadings();
-    for (int slot = 0; slot < slotCount; slot++) {
+    Map<String, ReadingQueue> readingsById = outbox.takeLoadedReadings();
+    for (int slot = 0; slot < ids.getSlotCount(); slot++) {
       try {
-        ReadingQueue readings = unassignedReadings.remove(getBatteryId(slot));
-        if (readings != null) {
-          readings.setSlots(slot);
-          store.addBacklog(slot, readings);
-        }
+        restoreReadings(slot, readingsById.remove(ids.getId(slot)));
       } catch (RuntimeException e) {
         failureListener.accept("the device of slot " + slot + " failed: " + e);
       }
     }
-    unassignedReadings.forEach(
-        (id, readings) ->
-            failureListener.accept(
-                "the outbox keeps %d readings of %s, which is not among the devices"
-                    .formatted(readings.getReadingCount(), id)));
+    if (!isHub && !readingsById.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the outbox of battery %s has readings of %s"
+              .formatted(ids.getId(0), readingsById.keySet()));
+    }
+    readingsById.forEach((id, readings) -> restoreReadings(ids.addSlot(id), readings));
+    storedCount = store.countReadings();
   }
 
   /** Returns false if the outbox is closed. */
   boolean recordReadings(int slot, ReadingQueue readings) {
     storedCount += readings.getReadingCount();
-    return outbox.appendReadings(getBatteryId(slot), readings);
+    return outbox.appendReadings(ids.getId(slot), readings);
   }
 
   /** Reports failed writes, and rewrites the outbox if that is due. Call it once a second. */
   void maintainOutbox() {
     outbox.takeFailures().forEach(failureListener);
-    long heldCount = store.countReadings() + countUnassignedReadings();
-    if (storedCount > 2 * heldCount + (long) SPARE_READING_COUNT * idsBySlot.length) {
+    if (storedCount > 2 * store.countReadings() + (long) SPARE_READING_COUNT * ids.getSlotCount()) {
       rewriteOutbox();
     }
   }
@@ -77,30 +70,16 @@ final class OutboxRecorder {
   /** Removes the acknowledged readings from the outbox. */
   void rewriteOutbox() {
     Map<String, ReadingQueue> readingsById = new LinkedHashMap<>();
-    unassignedReadings.forEach((id, readings) -> readings.copyReadings(getQueue(readingsById, id)));
-    store.copyReadings(slot -> getQueue(readingsById, getBatteryId(slot)));
-    storedCount = store.countReadings() + countUnassignedReadings();
+    store.copyReadings(
+        slot -> readingsById.computeIfAbsent(ids.getId(slot), _ -> new ReadingQueue()));
+    storedCount = store.countReadings();
     outbox.replaceReadings(readingsById);
   }
 
-  private long countUnassignedReadings() {
-    return unassignedReadings.values().stream().mapToLong(ReadingQueue::getReadingCount).sum();
-  }
-
-  private String getBatteryId(int slot) {
-    String id = idsBySlot[slot];
-    if (id == null) {
-      id = idSupplier.apply(slot);
-      if (!ProtocolLimits.BATTERY_ID.matcher(id).matches()) {
-        throw new IllegalArgumentException(
-            "battery_id must match " + ProtocolLimits.BATTERY_ID + ", but was " + id);
-      }
-      idsBySlot[slot] = id;
+  private void restoreReadings(int slot, @Nullable ReadingQueue readings) {
+    if (readings != null) {
+      readings.setSlots(slot);
+      store.addBacklog(slot, readings);
     }
-    return id;
-  }
-
-  private static ReadingQueue getQueue(Map<String, ReadingQueue> readingsById, String id) {
-    return readingsById.computeIfAbsent(id, _ -> new ReadingQueue());
   }
 }

@@ -4,6 +4,7 @@ import com.rubicell.model.battery.ProtocolLimits;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,11 @@ final class ReadingStore {
 
   private final List<? extends BatteryDevice> devices;
   private final ReadingQueue liveReadings = new ReadingQueue();
-  private final @Nullable ReadingQueue[] backlogsBySlot;
+  private final int maxMessageSize;
+
+  /** It may have more slots than there are devices; see {@link BatteryIds}. */
+  private @Nullable ReadingQueue[] backlogsBySlot;
+
   private final Int2ObjectArrayMap<ReadingQueue> messagesByPacketId = new Int2ObjectArrayMap<>();
 
   /**
@@ -42,8 +47,9 @@ final class ReadingStore {
   private int nextBacklogSlot;
   private int nextProbeSlot;
 
-  ReadingStore(List<? extends BatteryDevice> devices) {
+  ReadingStore(List<? extends BatteryDevice> devices, int maxMessageSize) {
     this.devices = devices;
+    this.maxMessageSize = maxMessageSize;
     backlogsBySlot = new ReadingQueue[devices.size()];
   }
 
@@ -52,6 +58,9 @@ final class ReadingStore {
   }
 
   void addBacklog(int slot, ReadingQueue readings) {
+    if (slot >= backlogsBySlot.length) {
+      backlogsBySlot = Arrays.copyOf(backlogsBySlot, slot + 1);
+    }
     backlogCount += readings.getReadingCount();
     readings.moveReadings(getBacklog(slot), readings.getReadingCount());
   }
@@ -151,8 +160,7 @@ final class ReadingStore {
     while (shared.getReadingCount() > 0
         && getUnacknowledgedMessageCount() < ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT) {
       var message = new ReadingQueue();
-      shared.moveReadings(
-          message, Math.min(shared.getReadingCount(), ProtocolLimits.MESSAGE_READING_COUNT));
+      shared.moveReadings(message, Math.min(shared.getReadingCount(), maxMessageSize));
       publisher.accept(message);
     }
     moveAllToBacklog(shared);
@@ -161,7 +169,7 @@ final class ReadingStore {
   /** Removes one message of live readings. Those of detached slots go to the backlog. */
   ReadingQueue takeLiveReadings(BitSet attachedSlots) {
     var message = new ReadingQueue();
-    while (hasLiveReadings() && message.getReadingCount() < ProtocolLimits.MESSAGE_READING_COUNT) {
+    while (hasLiveReadings() && message.getReadingCount() < maxMessageSize) {
       if (attachedSlots.get(liveReadings.getSlot(0))) {
         liveReadings.moveFirst(message);
       } else {
@@ -180,7 +188,8 @@ final class ReadingStore {
    * refused slot's backlog gets a message of its own, because a rejection that another slot causes
    * would defer the remainder.
    */
-  ReadingQueue takeBacklog(BitSet slots, BitSet attachedSlots, int maxCount) {
+  ReadingQueue takeBacklog(BitSet slots, BitSet attachedSlots, int credit) {
+    int maxCount = Math.min(credit, maxMessageSize);
     var message = new ReadingQueue();
     for (int turn = 0;
         turn < backlogsBySlot.length && message.getReadingCount() < maxCount;
@@ -246,6 +255,9 @@ final class ReadingStore {
       int slot = message.getSlot(row);
       long second = message.getSecond(row);
       String reason = hasRefusals ? takeRefusal(new ReadingKey(slot, second)) : null;
+      if (slot >= devices.size()) {
+        continue;
+      }
       if (reason == null) {
         devices.get(slot).handleReadingAcknowledged(second, message.getEnergyJoules(row));
       } else {

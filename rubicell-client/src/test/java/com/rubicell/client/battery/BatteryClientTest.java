@@ -21,6 +21,7 @@ import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -732,7 +733,7 @@ class BatteryClientTest {
   void resendsItsOutboxForTheSameBatteriesAfterARestartInAnotherOrder(@TempDir Path directory)
       throws IOException {
     try (ReadingOutbox outbox = ReadingOutbox.openDirectory(directory)) {
-      batteryIds.addAll(List.of("x", "y", "x", "y"));
+      batteryIds.addAll(List.of("x", "y"));
       BatteryClient hub = connectHub(outbox);
       sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
       reportBothSlots(hub, 11);
@@ -744,15 +745,52 @@ class BatteryClientTest {
     events.clear();
 
     try (ReadingOutbox outbox = ReadingOutbox.openDirectory(directory)) {
-      batteryIds.addAll(List.of("y", "x", "y", "x"));
+      batteryIds.addAll(List.of("y", "x"));
       connectHub(outbox);
       sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
       sendCommand("{'type':'credit','reading_count':10}");
       sendAcknowledgement(1, 0);
     }
 
-    assertTrue(stream.hasSent("'slot':1,'second':13"));
+    assertTrue(stream.hasSent("'battery_id':'x','second':13"));
     assertEquals(List.of("acknowledged 13"), events);
+  }
+
+  @Test
+  void sendsTheStoredReadingsOfABatteryThatItNoLongerHas(@TempDir Path directory)
+      throws IOException {
+    try (ReadingOutbox outbox = ReadingOutbox.openDirectory(directory)) {
+      batteryIds.addAll(List.of("x", "gone"));
+      BatteryClient hub = connectHub(outbox);
+      assertTrue(hub.addReading(1, 11, 100, 0));
+      hub.close();
+    }
+
+    try (ReadingOutbox outbox = ReadingOutbox.openDirectory(directory)) {
+      BatteryClient hub = connectHub(outbox);
+      sendCommand("{'type':'credit','reading_count':10}");
+      sendAcknowledgement(1, 0);
+      hub.close();
+    }
+
+    assertTrue(stream.hasSent("'battery_id':'gone','second':11"));
+    assertFalse(stream.hasSent("'attach','slot':2"));
+    assertEquals("", Files.readString(directory.resolve("readings")));
+  }
+
+  @Test
+  void passesAHubsRefusalToTheReadingOfItsBattery() {
+    batteryIds.addAll(List.of("client", "x", "y"));
+    BatteryClient hub = connectHub();
+    sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
+    assertTrue(hub.addReading(0, 11, 100, 0));
+    assertTrue(hub.addReading(1, 11, 100, 0));
+    runSeconds(1);
+
+    sendCommand("{'type':'reading_refused','battery_id':'y','second':11,'reason':'other_hub'}");
+    sendAcknowledgement(1, 0x83);
+
+    assertEquals(List.of("acknowledged 11", "other_hub 11"), events);
   }
 
   private BatteryClient connectHub() {

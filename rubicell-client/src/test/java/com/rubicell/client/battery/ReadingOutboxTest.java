@@ -60,8 +60,6 @@ class ReadingOutboxTest {
     openOutbox("b", "a");
 
     assertEquals(List.of(1, 0), List.of(store.countBacklog(0), store.countBacklog(1)));
-    assertEquals(
-        List.of("the outbox keeps 1 readings of b, which is not among the devices"), failures);
   }
 
   @Test
@@ -155,10 +153,14 @@ class ReadingOutboxTest {
       outbox.close();
     }
     outbox = new DirectoryOutbox(directory);
-    store = new ReadingStore(Collections.<BatteryDevice>nCopies(batteryIds.length, null));
+    store = new ReadingStore(Collections.<BatteryDevice>nCopies(batteryIds.length, null), 2000);
     recorder =
         new OutboxRecorder(
-            outbox, store, batteryIds.length, slot -> batteryIds[slot], failures::add);
+            outbox,
+            store,
+            new BatteryIds(batteryIds.length, slot -> batteryIds[slot]),
+            /* isHub= */ true,
+            failures::add);
   }
 
   private void addReading(int slot, long second) {

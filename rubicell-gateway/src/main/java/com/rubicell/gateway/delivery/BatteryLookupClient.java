@@ -58,6 +58,10 @@ final class BatteryLookupClient {
     fleetChangeIndex = index;
   }
 
+  long getFleetChangeIndex() {
+    return fleetChangeIndex;
+  }
+
   /** Sends the next batch, or repeats the one in flight after a timeout. */
   void sendRequest() {
     long nowMillis = clock.getNowMillis();

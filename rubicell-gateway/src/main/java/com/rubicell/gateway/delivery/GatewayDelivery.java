@@ -188,6 +188,11 @@ public final class GatewayDelivery implements EnrolmentView {
     }
   }
 
+  /** Returns the index of the last known change of an enrolment, which outdates earlier lookups. */
+  public long getFleetChangeIndex() {
+    return lookupClient.getFleetChangeIndex();
+  }
+
   public long getAppliedIndex() {
     return appliedIndex;
   }

@@ -22,6 +22,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   private PayloadFormat format = PayloadFormat.JSON;
   private final List<Integer> heldPacketIds = new ArrayList<>();
   private int testedSlot;
+  private String testedId = "";
   private boolean isHub;
   private int remainingCredit;
   private int messageReadingCount;
@@ -185,11 +187,34 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
 
   @Override
   public void handleReading(int slot, long second, int energyJoules, long instructionIndex) {
+    if (isHub) {
+      reportError("a hub's reading must name its battery_id, but named slot " + slot);
+    }
+    addReading(slot == testedSlot, second, energyJoules, instructionIndex);
+  }
+
+  @Override
+  public void handleNamedReading(
+      byte[] batteryId,
+      int offset,
+      int length,
+      long second,
+      int energyJoules,
+      long instructionIndex) {
+    // A resend may precede the first attach.
+    boolean isTested =
+        !isHub || new String(batteryId, offset, length, StandardCharsets.US_ASCII).equals(testedId);
+    addReading(isTested, second, energyJoules, instructionIndex);
+  }
+
+  private void addReading(boolean isTested, long second, int energyJoules, long instructionIndex) {
     if (instructionIndex < 0) {
       reportError("instruction_index must not be negative, but was " + instructionIndex);
     }
     messageReadingCount++;
-    addEvent(slot, new DeviceEvent.Reading(second, energyJoules, instructionIndex));
+    if (isTested) {
+      gateway.addEvent(new DeviceEvent.Reading(second, energyJoules, instructionIndex));
+    }
   }
 
   @Override
@@ -218,6 +243,7 @@ final class ScriptedConnection extends MqttConnection implements ReportHandler {
   @Override
   public void handleAttach(int slot, String batteryId) {
     testedSlot = isHub ? testedSlot : slot;
+    testedId = isHub ? testedId : batteryId;
     isHub = true;
     sendCommand(writer -> writer.writeAttached(slot));
   }

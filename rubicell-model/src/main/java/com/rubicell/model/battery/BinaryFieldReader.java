@@ -3,7 +3,6 @@ package com.rubicell.model.battery;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Reads what {@link BinaryFieldWriter} writes. */
@@ -65,8 +64,15 @@ final class BinaryFieldReader extends FieldReader {
 
   @Override
   String readText(String name) {
-    int byteCount = (int) readInteger(name, Short.BYTES, 0, 0xFFFF);
-    return new String(bytes, consumeBytes(name, byteCount), byteCount, StandardCharsets.UTF_8);
+    readTextBytes(name);
+    return decodeTextBytes();
+  }
+
+  @Override
+  void readTextBytes(String name) {
+    textBytes = bytes;
+    textLength = (int) readInteger(name, Short.BYTES, 0, 0xFFFF);
+    textOffset = consumeBytes(name, textLength);
   }
 
   @Override

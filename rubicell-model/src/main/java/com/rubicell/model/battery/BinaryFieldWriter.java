@@ -3,7 +3,6 @@ package com.rubicell.model.battery;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 
 /** Writes fields in order, little-endian, without names or padding. */
 final class BinaryFieldWriter extends FieldWriter {
@@ -32,10 +31,9 @@ final class BinaryFieldWriter extends FieldWriter {
   }
 
   @Override
-  void writeText(String name, String value) {
-    byte[] text = value.getBytes(StandardCharsets.UTF_8);
-    writeInteger(name, Short.BYTES, text.length);
-    appendBytes(text);
+  void writeText(String name, byte[] text, int offset, int byteCount) {
+    writeInteger(name, Short.BYTES, byteCount);
+    appendBytes(text, offset, byteCount);
   }
 
   @Override

@@ -26,6 +26,9 @@ public interface CommandHandler {
   /** The reading is not journaled. This precedes the PUBACK of the message that carried it. */
   void handleReadingRefused(int slot, long second, String reason);
 
+  /** As {@link #handleReadingRefused}, for a hub. */
+  void handleNamedReadingRefused(String batteryId, long second, String reason);
+
   /** The gateway rejected a message. */
   void handleError(String message);
 }

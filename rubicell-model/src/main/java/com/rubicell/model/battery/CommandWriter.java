@@ -65,6 +65,16 @@ public final class CommandWriter extends PayloadWriter {
 
   public void writeReadingRefused(int slot, long second, String reason) {
     fields.beginRecordForSlot(RecordType.READING_REFUSED, slot);
+    writeRefusal(second, reason);
+  }
+
+  public void writeNamedReadingRefused(String batteryId, long second, String reason) {
+    fields.beginRecord(RecordType.NAMED_READING_REFUSED);
+    fields.writeText("battery_id", batteryId);
+    writeRefusal(second, reason);
+  }
+
+  private void writeRefusal(long second, String reason) {
     fields.writeInteger("second", Integer.BYTES, second);
     fields.writeText("reason", reason);
     fields.endRecord();

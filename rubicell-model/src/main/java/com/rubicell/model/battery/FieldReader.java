@@ -1,6 +1,7 @@
 package com.rubicell.model.battery;
 
 import com.rubicell.protocol.FormatException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 
@@ -9,8 +10,15 @@ abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
 
   static final List<RecordType> RECORD_TYPES = List.of(RecordType.values());
 
+  private static final byte[] NO_BYTES = {};
+
   /** The one-based number of the current record. */
   int recordNumber;
+
+  // The UTF-8 bytes of the last call of readTextBytes.
+  byte[] textBytes = NO_BYTES;
+  int textOffset;
+  int textLength;
 
   static String getLabel(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
@@ -32,6 +40,13 @@ abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
   abstract <E extends Enum<E>> E readEnum(String name, List<E> values);
 
   abstract String readText(String name);
+
+  /** Reads a text into {@link #textBytes}, which for a binary payload allocates nothing. */
+  abstract void readTextBytes(String name);
+
+  final String decodeTextBytes() {
+    return new String(textBytes, textOffset, textLength, StandardCharsets.UTF_8);
+  }
 
   abstract void readProfile(MutableSetpoint setpoint);
 

@@ -1,5 +1,6 @@
 package com.rubicell.model.battery;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Appends records to a payload in one {@link PayloadFormat}. */
@@ -19,7 +20,13 @@ abstract sealed class FieldWriter permits BinaryFieldWriter, JsonFieldWriter {
 
   abstract void writeEnum(String name, Enum<?> value);
 
-  abstract void writeText(String name, String value);
+  /** Writes a text that is given in UTF-8. */
+  abstract void writeText(String name, byte[] text, int offset, int byteCount);
+
+  final void writeText(String name, String value) {
+    byte[] text = value.getBytes(StandardCharsets.UTF_8);
+    writeText(name, text, 0, text.length);
+  }
 
   abstract void writeProfile(SetpointView setpoint);
 
@@ -34,9 +41,9 @@ abstract sealed class FieldWriter permits BinaryFieldWriter, JsonFieldWriter {
     }
   }
 
-  final void appendBytes(byte[] source) {
-    reserveBytes(source.length);
-    System.arraycopy(source, 0, bytes, length, source.length);
-    length += source.length;
+  final void appendBytes(byte[] source, int offset, int byteCount) {
+    reserveBytes(byteCount);
+    System.arraycopy(source, offset, bytes, length, byteCount);
+    length += byteCount;
   }
 }

@@ -10,12 +10,17 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.protocol.FormatException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 
 /** Reads one JSON object or an array of them. Unknown and repeated fields are errors. */
 final class JsonFieldReader extends FieldReader {
   private static final int MAX_QUOTED_LENGTH = 64;
+  private static final List<RecordType> JSON_TYPES =
+      RECORD_TYPES.stream().filter(type -> type.getJsonType() == type).toList();
+  private static final List<RecordType> NAMED_TYPES =
+      RECORD_TYPES.stream().filter(type -> type.getJsonType() != type).toList();
 
   /**
    * Canonicalization would keep every client's field names in one table that each parser copies.
@@ -54,7 +59,17 @@ final class JsonFieldReader extends FieldReader {
   RecordType beginRecord() {
     recordNumber++;
     beginObject("a record", records.next());
-    return readEnum("type", RECORD_TYPES);
+    RecordType type = readEnum("type", JSON_TYPES);
+    if (unreadFields.has("battery_id")) {
+      for (RecordType namedType : NAMED_TYPES) {
+        if (namedType.getJsonType() == type) {
+          // The id decides, so a slot beside it means nothing.
+          unreadFields.remove("slot");
+          return namedType;
+        }
+      }
+    }
+    return type;
   }
 
   @Override
@@ -99,6 +114,12 @@ final class JsonFieldReader extends FieldReader {
       throw createTypeError(name, "a string", value);
     }
     return value.textValue();
+  }
+
+  @Override
+  void readTextBytes(String name) {
+    textBytes = readText(name).getBytes(StandardCharsets.UTF_8);
+    textLength = textBytes.length;
   }
 
   @Override

@@ -12,7 +12,7 @@ final class JsonFieldWriter extends FieldWriter {
   @Override
   void beginRecord(RecordType type) {
     record.removeAll();
-    writeEnum("type", type);
+    writeEnum("type", type.getJsonType());
   }
 
   @Override
@@ -22,7 +22,8 @@ final class JsonFieldWriter extends FieldWriter {
     } else {
       bytes[length - 1] = ',';
     }
-    appendBytes((record + "]").getBytes(StandardCharsets.UTF_8));
+    byte[] text = (record + "]").getBytes(StandardCharsets.UTF_8);
+    appendBytes(text, 0, text.length);
   }
 
   @Override
@@ -36,8 +37,8 @@ final class JsonFieldWriter extends FieldWriter {
   }
 
   @Override
-  void writeText(String name, String value) {
-    record.put(name, value);
+  void writeText(String name, byte[] text, int offset, int byteCount) {
+    record.put(name, new String(text, offset, byteCount, StandardCharsets.UTF_8));
   }
 
   @Override

@@ -17,7 +17,7 @@ public final class PayloadDecoder {
 
   /** A reading's binary code, or its JSON type or a field, which may be misspelled or escaped. */
   private static final Pattern READING_MARKER =
-      Pattern.compile("\\x01|reading|second|energy|\\\\u", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("\\x01|\\x11|reading|second|energy|\\\\u", Pattern.CASE_INSENSITIVE);
 
   private PayloadDecoder() {}
 
@@ -33,7 +33,7 @@ public final class PayloadDecoder {
       RecordType type = fields.beginRecord();
       switch (type) {
         case STATUS, EXTENDED_STATUS -> decodeStatus(type, fields, handler);
-        case READING -> decodeReading(fields, handler);
+        case READING, NAMED_READING -> decodeReading(type, fields, handler);
         case CONFIRMATION -> decodeConfirmation(fields, handler);
         case CREDIT_REQUEST -> handler.handleCreditRequest(decodeReadingCount(fields));
         case ATTACH -> decodeAttach(fields, handler);
@@ -76,6 +76,9 @@ public final class PayloadDecoder {
         case READING_REFUSED ->
             handler.handleReadingRefused(
                 fields.readSlot(), readSecond(fields), readLastText(fields, "reason"));
+        case NAMED_READING_REFUSED ->
+            handler.handleNamedReadingRefused(
+                fields.readText("battery_id"), readSecond(fields), readLastText(fields, "reason"));
         case ERROR -> handler.handleError(readLastText(fields, "message"));
         default ->
             throw fields.createError("a gateway never sends type " + FieldReader.getLabel(type));
@@ -99,8 +102,13 @@ public final class PayloadDecoder {
     handler.handleStatus(slot, bootId, uptimeMillis, stateOfChargeWattHours, extension);
   }
 
-  private static void decodeReading(FieldReader fields, ReportHandler handler) {
-    int slot = fields.readSlot();
+  private static void decodeReading(RecordType type, FieldReader fields, ReportHandler handler) {
+    int slot = 0;
+    if (type == RecordType.READING) {
+      slot = fields.readSlot();
+    } else {
+      readBatteryId(fields);
+    }
     long second = readSecond(fields);
     int energyJoules = fields.readSignedInt("energy_j");
     // A negative index gets this reading refused, and blocks no other.
@@ -108,7 +116,17 @@ public final class PayloadDecoder {
         fields.readInteger(
             "instruction_index", Long.BYTES, Long.MIN_VALUE, ProtocolLimits.MAX_SAFE_INTEGER);
     fields.endRecord();
-    handler.handleReading(slot, second, energyJoules, instructionIndex);
+    if (type == RecordType.READING) {
+      handler.handleReading(slot, second, energyJoules, instructionIndex);
+    } else {
+      handler.handleNamedReading(
+          fields.textBytes,
+          fields.textOffset,
+          fields.textLength,
+          second,
+          energyJoules,
+          instructionIndex);
+    }
   }
 
   private static void decodeConfirmation(FieldReader fields, ReportHandler handler) {
@@ -123,11 +141,17 @@ public final class PayloadDecoder {
 
   private static void decodeAttach(FieldReader fields, ReportHandler handler) {
     int slot = fields.readSlot();
-    String batteryId = readLastText(fields, "battery_id");
-    if (!BATTERY_ID.matcher(batteryId).matches()) {
-      throw fields.createError("battery_id must match " + BATTERY_ID + ", but was " + batteryId);
+    readBatteryId(fields);
+    fields.endRecord();
+    handler.handleAttach(slot, fields.decodeTextBytes());
+  }
+
+  private static void readBatteryId(FieldReader fields) {
+    fields.readTextBytes("battery_id");
+    if (!ProtocolLimits.isBatteryId(fields.textBytes, fields.textOffset, fields.textLength)) {
+      throw fields.createError(
+          "battery_id must match " + BATTERY_ID + ", but was " + fields.decodeTextBytes());
     }
-    handler.handleAttach(slot, batteryId);
   }
 
   private static void decodeSetpoint(

@@ -7,8 +7,11 @@ public final class ProtocolLimits {
   /** The batteries that one hub connection may serve. */
   public static final int MAX_SLOT_COUNT = 1 << 14;
 
-  /** An {@code attach} with any other {@code battery_id} is invalid. */
-  public static final Pattern BATTERY_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+  private static final int MAX_BATTERY_ID_LENGTH = 64;
+
+  /** A record with any other {@code battery_id} is invalid. */
+  public static final Pattern BATTERY_ID =
+      Pattern.compile("[A-Za-z0-9_-]{1," + MAX_BATTERY_ID_LENGTH + "}");
 
   /** The largest MQTT packet, fixed header included. */
   public static final int MAX_PACKET_BYTES = 256 * 1024;
@@ -19,7 +22,7 @@ public final class ProtocolLimits {
   /** The QoS 1 messages that a connection may have unacknowledged: MQTT's Receive Maximum. */
   public static final int MAX_UNACKNOWLEDGED_COUNT = 256;
 
-  /** This many readings fit one packet in either format. */
+  /** This many readings fit one packet, except a hub's in JSON, of which half as many do. */
   public static final int MESSAGE_READING_COUNT = 2000;
 
   /** The most readings that one credit allows. */
@@ -30,5 +33,22 @@ public final class ProtocolLimits {
 
   public static final long MAX_SECOND = 0xFFFF_FFFFL;
 
+  private static final boolean[] IS_BATTERY_ID_BYTE = new boolean[1 << Byte.SIZE];
+
+  static {
+    for (int value = 0; value < IS_BATTERY_ID_BYTE.length; value++) {
+      IS_BATTERY_ID_BYTE[value] = BATTERY_ID.matcher(Character.toString(value)).matches();
+    }
+  }
+
   private ProtocolLimits() {}
+
+  /** Returns whether the bytes match {@link #BATTERY_ID}, without an allocation. */
+  static boolean isBatteryId(byte[] bytes, int offset, int length) {
+    boolean isValid = length > 0 && length <= MAX_BATTERY_ID_LENGTH;
+    for (int position = offset; isValid && position < offset + length; position++) {
+      isValid = IS_BATTERY_ID_BYTE[Byte.toUnsignedInt(bytes[position])];
+    }
+    return isValid;
+  }
 }

@@ -18,5 +18,19 @@ enum RecordType {
   ERROR,
   EXTENDED_STATUS,
   CONTINUATION,
-  FAILOVER
+  FAILOVER,
+  NAMED_READING,
+  NAMED_READING_REFUSED;
+
+  /**
+   * Returns the {@code type} of the record in JSON. There a record that names its battery differs
+   * from the one with a slot only by its {@code battery_id} field.
+   */
+  RecordType getJsonType() {
+    return switch (this) {
+      case NAMED_READING -> READING;
+      case NAMED_READING_REFUSED -> READING_REFUSED;
+      default -> this;
+    };
+  }
 }

@@ -16,6 +16,18 @@ public interface ReportHandler {
   /** The energy exported in a Unix second, and the last instruction followed in it or 0. */
   void handleReading(int slot, long second, int energyJoules, long instructionIndex);
 
+  /**
+   * A reading that names its battery, as a hub's must. The id is valid, and is the ASCII text at
+   * {@code offset} of {@code batteryId} only during this call.
+   */
+  void handleNamedReading(
+      byte[] batteryId,
+      int offset,
+      int length,
+      long second,
+      int energyJoules,
+      long instructionIndex);
+
   /** The answer to a setpoint or renewal, whose boot id, index and deadline it repeats. */
   void handleConfirmation(
       int slot,

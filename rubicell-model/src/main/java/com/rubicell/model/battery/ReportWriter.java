@@ -31,6 +31,22 @@ public final class ReportWriter extends PayloadWriter {
 
   public void writeReading(int slot, long second, int energyJoules, long instructionIndex) {
     fields.beginRecordForSlot(RecordType.READING, slot);
+    writeMeasurement(second, energyJoules, instructionIndex);
+  }
+
+  public void writeNamedReading(
+      byte[] batteryId,
+      int offset,
+      int length,
+      long second,
+      int energyJoules,
+      long instructionIndex) {
+    fields.beginRecord(RecordType.NAMED_READING);
+    fields.writeText("battery_id", batteryId, offset, length);
+    writeMeasurement(second, energyJoules, instructionIndex);
+  }
+
+  private void writeMeasurement(long second, int energyJoules, long instructionIndex) {
     fields.writeInteger("second", Integer.BYTES, second);
     fields.writeInteger("energy_j", Integer.BYTES, energyJoules);
     fields.writeInteger("instruction_index", Long.BYTES, instructionIndex);

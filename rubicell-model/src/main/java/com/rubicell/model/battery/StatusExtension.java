@@ -17,6 +17,9 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
   /** The feature bit of a client that accepts a {@code failover} record. */
   public static final int FAILOVER_FEATURE = 4;
 
+  /** The feature bit of a client that keeps a message whose PUBACK has a code that says so. */
+  public static final int REASON_CODE_FEATURE = 8;
+
   /** What a status without the extension means. */
   public static final StatusExtension NONE =
       new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
@@ -34,6 +37,10 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
 
   public boolean acceptsContinuations() {
     return (features & CONTINUATION_FEATURE) != 0;
+  }
+
+  public boolean checksReasonCodes() {
+    return (features & REASON_CODE_FEATURE) != 0;
   }
 
   public boolean acceptsFailover() {

@@ -52,13 +52,28 @@ public record BatteryEnrolment(
     return ratedWatts;
   }
 
-  /** Returns the last second in which the battery left the hub {@code formerHubId}, or -1. */
-  public long findDepartureSecond(String formerHubId) {
+  /**
+   * Returns the battery's hub at the start of {@code second}, or an empty string. The history does
+   * not record when a battery without a hub got one, so that hub also has the time before.
+   */
+  public String findHubId(long second) {
+    String foundId = hubId;
+    for (int i = 0; i < formerRatings.size() && second <= formerRatings.get(i).lastSecond(); i++) {
+      String formerId = formerRatings.get(i).hubId();
+      foundId = formerId.isEmpty() ? foundId : formerId;
+    }
+    return foundId;
+  }
+
+  /** Returns whether the battery belonged to the hub at the start or the end of {@code second}. */
+  public boolean belongsToHub(String reportingHubId, long second) {
+    return findHubId(second).equals(reportingHubId) || findHubId(second + 1).equals(reportingHubId);
+  }
+
+  /** Returns whether the battery left the hub before {@code second}. */
+  public boolean hasLeftHub(String formerHubId, long second) {
     return formerRatings.stream()
-        .filter(former -> former.hubId().equals(formerHubId))
-        .mapToLong(FormerRating::lastSecond)
-        .findFirst()
-        .orElse(-1);
+        .anyMatch(former -> former.lastSecond() < second && former.hubId().equals(formerHubId));
   }
 
   /**

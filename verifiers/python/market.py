@@ -80,6 +80,8 @@ class Market:
     def __init__(self, start_s: int, has_baseline_rule: bool, schedules: defaultdict[int, RegionSchedule]) -> None:
         self._start_s, self._has_baseline_rule, self._schedules = start_s, has_baseline_rule, schedules
         self.regions: defaultdict[int, RegionMarket] = defaultdict(RegionMarket)
+        self.is_closed = False
+        """Whether the entries of revision 0 have been applied."""
         self.system_price: int | None = None
         self.offline_lists: list[tuple[int, list[int]]] = []
         """The time_ms and the battery indexes of each entry."""
@@ -95,10 +97,15 @@ class Market:
                 self._replace_segments([item for item in segments if header.index < self._get_fixing_index(item[0])])
         elif header.entry_type == EntryType.MEASURED_BASELINE:
             for region, measurement in reader.read_list(lambda: _read_measurement(reader)):
-                if self._has_baseline_rule and header.index < self._get_fixing_index(region) < NOT_FIXED:
+                fixing_index = self._get_fixing_index(region)
+                is_first = self.regions[region].measurement is None and precedes_period
+                is_timely = fixing_index != NOT_FIXED and (header.index < fixing_index or is_first)
+                if self._has_baseline_rule and is_timely and not self.is_closed:
                     self.regions[region].measurement = measurement
         elif header.entry_type == EntryType.OFFLINE_BATTERIES:
-            self.offline_lists.append((header.time_ms, reader.read_list(reader.read_i32)))
+            battery_indexes = reader.read_list(reader.read_i32)
+            if not self.is_closed:
+                self.offline_lists.append((header.time_ms, battery_indexes))
         elif header.entry_type == EntryType.SYSTEM_PRICE:
             self.system_price = reader.read_i64()
         else:

@@ -196,6 +196,7 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
                 if journal != DISPATCH_JOURNAL:
                     bundle.visit_entries(input_seal, headers, period, inputs.count_readings)
         unapplied_seals.clear()
+        inputs.market.is_closed = True
         with prefix_errors("statement.json"):
             revision = build_revision(inputs, seal, ranges, revision)
         pence_by_region = {region["region_id"]: int(region["net_pence"]) for region in revision.document["regions"]}

@@ -880,7 +880,16 @@ components:
       properties:
         offer_price_per_mwh: {type: string}
         bid_price_per_mwh: {type: string}
+        pairs: {type: array, items: {$ref: "#/components/schemas/BidOfferPair"}}
         system_price_per_mwh: {type: string}
+    BidOfferPair:
+      type: object
+      required: [pair_id, band_w, offer_price_per_mwh, bid_price_per_mwh]
+      properties:
+        pair_id: {type: integer, description: Positive above the baseline and negative below it.}
+        band_w: {type: integer, format: int64, description: The band's width. The outermost pair of each side has no limit.}
+        offer_price_per_mwh: {type: string}
+        bid_price_per_mwh: {type: string}
     MarketInputs:
       type: object
       required: [region_id, periods]
@@ -898,6 +907,15 @@ components:
         offer_price_per_mwh: {type: string}
         bid_price_per_mwh: {type: string}
         baseline: {type: array, items: {$ref: "#/components/schemas/BaselineSegment"}}
+        pairs: {type: array, items: {$ref: "#/components/schemas/BidOfferPair"}}
+        measured_baseline:
+          type: object
+          description: The baseline of the seconds that no segment covers. It is present once an instruction has fixed it.
+          required: [power_w, from, to]
+          properties:
+            power_w: {$ref: "#/components/schemas/Power"}
+            from: {type: string, format: date-time}
+            to: {type: string, format: date-time}
     BaselineSegment:
       type: object
       required: [start_offset_s, end_offset_s, start_w, end_w]

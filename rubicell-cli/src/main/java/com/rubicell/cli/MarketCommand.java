@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
@@ -7,13 +8,12 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Imports and shows the market inputs of {@code gb-balancing}. */
+/** Imports and shows prices and baselines. */
 @Command(
     name = "market",
     description = "Import baselines and prices from Elexon's reports, and show them.")
@@ -79,7 +79,7 @@ public final class MarketCommand {
             period.path("offer_price_per_mwh").asText("none"),
             period.path("bid_price_per_mwh").asText("none"),
             period.path("fixed").asBoolean() ? "yes" : "no",
-            formatBaseline(period.path("baseline")));
+            formatBaseline(period));
       }
     }
   }
@@ -103,22 +103,26 @@ public final class MarketCommand {
     upload.sendFile("bid-offer-prices");
   }
 
-  private static String formatBaseline(JsonNode segments) {
-    return segments.isEmpty()
-        ? "0 W"
-        : segments
-            .valueStream()
-            .map(
-                segment ->
-                    segment.path("start_w")
-                        + " W at "
-                        + segment.path("start_offset_s")
-                        + " s to "
-                        + segment.path("end_w")
-                        + " W at "
-                        + segment.path("end_offset_s")
-                        + " s")
-            .collect(Collectors.joining("; "));
+  private static String formatBaseline(JsonNode period) {
+    var parts = new ArrayList<String>();
+    for (JsonNode segment : period.path("baseline")) {
+      parts.add(
+          "%s W at %s s to %s W at %s s"
+              .formatted(
+                  segment.path("start_w"),
+                  segment.path("start_offset_s"),
+                  segment.path("end_w"),
+                  segment.path("end_offset_s")));
+    }
+    JsonNode measured = period.path("measured_baseline");
+    if (!measured.isMissingNode()) {
+      parts.add(
+          (parts.isEmpty() ? "" : "otherwise ")
+              + measured.path("power_w")
+              + " W measured at "
+              + measured.path("from").asText());
+    }
+    return parts.isEmpty() ? "none imported" : String.join("; ", parts);
   }
 
   private static void printImport(Path file, JsonNode result) {

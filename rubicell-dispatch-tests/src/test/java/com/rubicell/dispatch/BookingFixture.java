@@ -45,14 +45,6 @@ final class BookingFixture {
     this.originMillis = originMillis;
   }
 
-  void publishSecondVersion() {
-    cluster.appendEntry(
-        new RulesetEntry(
-            "administrator:test",
-            DispatchRequest.Append.NEXT_PERIOD,
-            Ruleset.createDefault(2, 5).toCanonicalJson()));
-  }
-
   long getNowMillis() {
     return cluster.simulation.getTimeMillis();
   }

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.InstructionState;
 import com.rubicell.model.dispatch.CancellationRequest;
@@ -45,7 +47,6 @@ class BookingUpgradeTest {
             .map(DispatchReply.ScheduledSpan::span)
             .toList());
     assertEquals(InstructionState.SUPERSEDED, fixture.fetchState("erased"));
-    fixture.publishSecondVersion();
     fixture.requireRefused(
         RefusalReason.UNSUPPORTED_BY_RULESET,
         new CancellationRequest("too-early", fixture.getNowMillis(), "third"));
@@ -62,19 +63,42 @@ class BookingUpgradeTest {
   }
 
   @Test
-  void firstVersionReportsBookingsThatItErases() {
+  void acceptsOnlyCeasesUntilTheSecondVersionStarts() {
+    String detail =
+        fixture
+            .requireRefused(
+                RefusalReason.UNSUPPORTED_BY_RULESET, cluster.createRequest("early", 1_000, "north"))
+            .detail();
+    assertTrue(detail.contains("ends at 2027-01-01T00:00:30Z"), detail);
     assertEquals(
         List.of("active", "first", "second", "third"),
-        fixture.dispatchNow("short", 2, 1_000, "north").ids().instructionIds());
+        cluster
+            .requireAccepted(fixture.createCease("cease", fixture.getNowMillis(), "north"))
+            .ids()
+            .instructionIds());
     fixture.assertNorthPowerAt(25, 0);
+    fixture.runUntil(31);
+    cluster.requireAccepted(cluster.createRequest("later", 1_000, "north"));
   }
 
+  /** The last stored booking ends at 110 s. */
   @Test
-  void firstVersionNamesRegionInWhichCeaseIsOutOfOrder() {
-    InstructionRequest cease = fixture.createCease("cease", fixture.getNowMillis() - 10);
-    fixture.dispatchNow("later", 60, 1_000, "south");
-    String detail = fixture.requireRefused(RefusalReason.OUT_OF_ORDER, cease).detail();
-    assertTrue(detail.startsWith("region south"), detail);
+  void reachesTheNewestVersionAfterTheStoredBookings() {
+    fixture.runUntil(31);
+    long firstPeriod = Simulation.START_TIME_MILLIS / 1000 / DispatchFixture.PERIOD_SECONDS;
+    assertEquals(
+        List.of("1 pay-as-instructed/2", "4 pay-as-instructed/4"),
+        cluster
+            .runQuery(new DispatchRequest.ListRulesets(), DispatchReply.Rulesets.class)
+            .rulesets()
+            .stream()
+            .skip(1)
+            .map(
+                entry ->
+                    (entry.effectivePeriod() - firstPeriod)
+                        + " "
+                        + Ruleset.parseCanonical(entry.canonicalJson()).version())
+            .toList());
   }
 
   @Test
@@ -86,41 +110,6 @@ class BookingUpgradeTest {
     assertEquals(
         cluster.requireAccepted(stored).requestDigest(),
         cluster.requireAccepted(repeated).requestDigest());
-  }
-
-  @Test
-  void firstVersionAcceptsCeaseWhenCarriedStateIsFull() {
-    cluster.importRows(
-        IntStream.range(2, 1_000)
-            .mapToObj(i -> DispatchFixture.createRows("region" + i, 1).getFirst())
-            .toList(),
-        false);
-    assertTrue(
-        fillCarriedState(InstructionRequest.MAX_DURATION_MILLIS).contains("ends within 1800 s"));
-    assertFalse(fillCarriedState(600_000).contains("except"));
-    cluster.requireAccepted(fixture.createCease("cease", fixture.getNowMillis()));
-  }
-
-  /** Submits fleet-wide profiles until one is refused, and returns the refusal's detail. */
-  private String fillCarriedState(int durationMillis) {
-    IntFunction<InstructionRequest> createRequest =
-        i ->
-            new InstructionRequest(
-                durationMillis + "-" + i,
-                fixture.getNowMillis(),
-                List.of(),
-                0,
-                Optional.empty(),
-                new int[] {0, 1, 2, 3, 4, 5, 6, durationMillis},
-                new long[8]);
-    int index = 0;
-    while (index < 1_000
-        && fixture.submitRequest(createRequest.apply(index)) instanceof DispatchReply.Accepted) {
-      index++;
-    }
-    return fixture
-        .requireRefused(RefusalReason.TOO_MANY_UNEXPIRED, createRequest.apply(index + 1))
-        .detail();
   }
 
   private static DispatchFixture startOnStoredDisks() {

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each battery can export 5 kW and import 4 kW. */
 class ControlLoopTest {
-  private final DispatchFixture fixture = new DispatchFixture(1);
+  private final DispatchFixture fixture = new DispatchFixture(1, 3);
   private final List<TestInverter> inverters = new ArrayList<>();
 
   @ParameterizedTest

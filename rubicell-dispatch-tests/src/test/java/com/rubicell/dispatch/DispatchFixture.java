@@ -100,7 +100,7 @@ public final class DispatchFixture implements BatterySink {
     this(seed, Ruleset.LATEST_ALGORITHM_VERSION);
   }
 
-  private DispatchFixture(long seed, int firstAlgorithmVersion) {
+  DispatchFixture(long seed, int firstAlgorithmVersion) {
     this(
         new Simulation(seed),
         (nodeId, disk) -> JournalReplica.format(disk, SETTINGS, nodeId),

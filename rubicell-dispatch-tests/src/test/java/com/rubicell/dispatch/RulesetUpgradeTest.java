@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
@@ -13,7 +15,7 @@ import com.rubicell.testkit.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A journal that began under {@code pay-as-instructed/2} moves to version 3 by itself. */
+/** A journal that began under {@code pay-as-instructed/2} moves to the newest version by itself. */
 class RulesetUpgradeTest {
   private static final int PERIOD_SECONDS = DispatchFixture.PERIOD_SECONDS;
   private static final long FIRST_PERIOD = Simulation.START_TIME_MILLIS / 1000 / PERIOD_SECONDS;
@@ -32,7 +34,7 @@ class RulesetUpgradeTest {
     upgradeReplicas();
 
     assertEquals(3, listRulesets().size());
-    assertLastRuleset(FIRST_PERIOD + 5, new Ruleset.PayAsInstructed(3, 5, 300, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 5, new Ruleset.PayAsInstructed(4, 5, 300, 77, 9));
     bookings.assertNorthPowerAt(4 * PERIOD_SECONDS + 3, 1_000);
   }
 
@@ -62,7 +64,7 @@ class RulesetUpgradeTest {
 
     bookings.runUntil(2 * PERIOD_SECONDS + 1);
 
-    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.PayAsInstructed(3, 5, 300, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.PayAsInstructed(4, 5, 300, 77, 9));
   }
 
   @Test
@@ -76,7 +78,7 @@ class RulesetUpgradeTest {
     assertLastRuleset(FIRST_PERIOD + 1, CUSTOM_RULESET);
     bookings.runUntil(PERIOD_SECONDS + 1);
     assertEquals(3, listRulesets().size());
-    assertLastRuleset(FIRST_PERIOD + 2, new Ruleset.PayAsInstructed(3, 5, 300, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 2, new Ruleset.PayAsInstructed(4, 5, 300, 77, 9));
   }
 
   @Test
@@ -95,6 +97,20 @@ class RulesetUpgradeTest {
 
     assertEquals(3, listRulesets().size());
     assertLastRuleset(FIRST_PERIOD + 7, CUSTOM_RULESET);
+  }
+
+  @Test
+  void movesGbBalancingToItsOwnNewestVersion() {
+    upgradeReplicas();
+    cluster.appendEntry(
+        new BidOfferPrices(
+            "administrator:test",
+            FIRST_PERIOD + 1,
+            List.of(new RegionPrices(0, 2, 1), new RegionPrices(1, 2, 1))));
+    publishRuleset(FIRST_PERIOD + 2, new Ruleset.GbBalancing(2, 77, 9));
+    bookings.runUntil(2 * PERIOD_SECONDS + 1);
+
+    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.GbBalancing(3, 77, 9));
   }
 
   private void upgradeReplicas() {

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch;
 
+import java.util.function.IntConsumer;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Registry;
@@ -137,10 +139,7 @@ final class CommandProcessor {
           .ifPresent(entry -> appendEntry(entry, timeMillis, _ -> {}));
     }
     if (!isBusy && log.isOpen()) {
-      long timeMillis = log.getTimeMillis();
-      rulesets
-          .findDueUpgrade(timeMillis)
-          .ifPresent(entry -> pauseUntilApplied(market.appendEntry(entry, timeMillis), () -> {}));
+      continueUpgrade(0);
     }
     if (!isBusy && state.getImports().isFullyStaged() && log.isOpen() && !postponeImportStep()) {
       continueImport();
@@ -213,16 +212,40 @@ final class CommandProcessor {
           () -> changeRulesets(item, proposal, restatedCount, log.getTimeMillis()));
       return;
     }
+    appendRulesetStep(
+        change,
+        restatedCount,
+        timeMillis,
+        nextCount -> changeRulesets(item, proposal, nextCount, log.getTimeMillis()),
+        index -> item.responder().accept(describeCommit(index, change)));
+  }
+
+  /** Takes the next step towards a ruleset that the leader publishes by itself, if one is due. */
+  private void continueUpgrade(int restatedCount) {
+    long timeMillis = log.getTimeMillis();
+    rulesets
+        .findDueUpgrade(timeMillis)
+        .ifPresent(
+            entry ->
+                appendRulesetStep(entry, restatedCount, timeMillis, this::continueUpgrade, _ -> {}));
+  }
+
+  /** Appends the next restatement that must precede {@code change}, or else {@code change}. */
+  private void appendRulesetStep(
+      DispatchEntry change,
+      int restatedCount,
+      long timeMillis,
+      IntConsumer onRestated,
+      LongConsumer onChanged) {
     RatingRestatement restatement =
         rulesets.findNextRestatement(change, restatedCount).orElse(null);
     if (restatement == null) {
       long index = market.appendEntry(change, timeMillis);
-      pauseUntilApplied(index, () -> item.responder().accept(describeCommit(index, change)));
+      pauseUntilApplied(index, () -> onChanged.accept(index));
     } else {
-      int nextCount = restatedCount + restatement.maxChargeWatts().length;
       pauseUntilApplied(
           log.appendEntry(restatement, timeMillis),
-          () -> changeRulesets(item, proposal, nextCount, log.getTimeMillis()));
+          () -> onRestated.accept(restatedCount + restatement.maxChargeWatts().length));
     }
   }
 
@@ -264,6 +287,7 @@ final class CommandProcessor {
       case RulesetEntry _,
           Baseline _,
           BidOfferPrices _,
+          BidOfferLadders _,
           SystemPrice _,
           SystemPriceVersion _,
           RulesetWithdrawal _,

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.request.DispatchReply.BatteryError;
@@ -109,9 +110,6 @@ public final class EntryValidator {
       case RulesetEntry proposal -> {
         requireFuturePeriod("effective period", proposal.effectivePeriod(), currentPeriod);
         Ruleset ruleset = Ruleset.parse(proposal.canonicalJson());
-        if (ruleset.hasBaselineRule()) {
-          throw new IllegalArgumentException(ruleset.version() + " cannot be published yet");
-        }
         ruleset.checkPeriodSeconds(settings.periodSeconds());
         if (!Arrays.equals(ruleset.toCanonicalJson(), proposal.canonicalJson())) {
           throw new IllegalArgumentException("the ruleset is not canonical JSON");
@@ -139,11 +137,15 @@ public final class EntryValidator {
               InstructionRequest.MAX_WATTS);
         }
       }
-      case BidOfferPrices prices -> {
-        for (BidOfferPrices.RegionPrices region : prices.regions()) {
+      case BidOfferPrices prices ->
+          validateEntry(state, settings, prices.toLadders(), currentPeriod);
+      case BidOfferLadders ladders -> {
+        for (BidOfferLadders.RegionLadder region : ladders.regions()) {
           Fields.requireRange("regionIndex", region.regionIndex(), 0, state.getRegionCount() - 1L);
-          requirePrice("offerPrice", region.offerPrice());
-          requirePrice("bidPrice", region.bidPrice());
+          for (BidOfferLadders.Pair pair : region.pairs()) {
+            requirePrice("offerPrice", pair.offerPrice());
+ requirePrice("bidPrice", pair.bidPrice());
+          }
         }
       }
       case RulesetWithdrawal withdrawal ->

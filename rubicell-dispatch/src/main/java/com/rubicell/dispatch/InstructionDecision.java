@@ -124,6 +124,9 @@ final class InstructionDecision {
   }
 
   private DispatchEntry decideRegions(InstructionRequest request) {
+    if (!hasSpanRule && !request.isCease()) {
+      return createVersion1Refusal();
+    }
     for (String regionId : request.regionIds()) {
       if (fleet.findRegionIndex(regionId) < 0) {
         return createRefusal(RefusalReason.UNKNOWN_REGION, "there is no region '" + regionId + "'");
@@ -194,9 +197,8 @@ final class InstructionDecision {
               + ", and journal time is "
               + Instant.ofEpochMilli(timeMillis));
     }
-    boolean isRemainder = isLate && hasSpanRule;
     ProfilePoints points =
-        isRemainder
+        isLate
             ? request.getPoints().dropBefore((int) (timeMillis - statedStartMillis))
             : request.getPoints();
     var profile = new Profile(startMillis, points.offsetsMillis(), points.watts());
@@ -248,8 +250,8 @@ final class InstructionDecision {
     }
     return new SpanInstruction(
         instruction,
-        isRemainder ? request.pointOffsetsMillis() : new int[0],
-        isRemainder ? request.totalWatts() : new long[0],
+        isLate ? request.pointOffsetsMillis() : new int[0],
+        isLate ? request.totalWatts() : new long[0],
         skippedIndexes,
         atRisk,
         Optional.empty(),
@@ -282,7 +284,7 @@ final class InstructionDecision {
           schedule
               .previewInsertion(
                   Level.createCandidate(regionIndex, Profile.createStop(span.startMillis()), span),
-                  hasSpanRule ? span.endMillis() : Span.INFINITE_MILLIS,
+                  span.endMillis(),
                   timeMillis)
               .size();
       if (newCount > Math.max(oldCount, MAX_REGION_SPAN_COUNT)) {
@@ -325,9 +327,7 @@ final class InstructionDecision {
 
   private DispatchEntry decideCancellation(CancellationRequest request) {
     if (!hasSpanRule) {
-      return createRefusal(
-          RefusalReason.UNSUPPORTED_BY_RULESET,
-          "cancel needs a ruleset of pay-as-instructed/2 or gb-balancing/2 to be in force; use cease until then");
+      return createVersion1Refusal();
     }
     long targetIndex = context.appended().findIndex(request.targetId());
     if (targetIndex == 0) {
@@ -386,6 +386,13 @@ final class InstructionDecision {
     planners.add(
         new BookingPlanner(state, schedule, context.delivery()::sumChargeOverrun, timeMillis));
     return planners.getLast();
+  }
+
+  private Refusal createVersion1Refusal() {
+    return createRefusal(
+        RefusalReason.UNSUPPORTED_BY_RULESET,
+        "only cease is accepted under a /1 ruleset, which ends at "
+            + Instant.ofEpochMilli(state.getPeriodStartMillis(state.getPeriod(timeMillis) + 1)));
   }
 
   private Refusal createOutOfOrderRefusal(int[] regionIndexes) {

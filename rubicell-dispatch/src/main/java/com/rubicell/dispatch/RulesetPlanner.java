@@ -74,13 +74,21 @@ final class RulesetPlanner {
   }
 
   /**
-   * Returns the {@code pay-as-instructed/3} ruleset that must succeed version 2, which pays an idle
-   * fleet for reversals. It has the same parameters, and starts after every accepted instruction.
+   * Returns the next ruleset that the leader must publish, because older versions pay wrongly.
+   * Version 2 replaces every future period of version 1, the last first. The newest version then
+   * starts after every accepted instruction.
    */
   Optional<RulesetEntry> findDueUpgrade(long timeMillis) {
-    List<RulesetEntry> entries = state.getMarket().getRulesets();
+    RulesetTimeline timeline = state.getMarket().getTimeline();
     long period = state.getPeriod(timeMillis);
-    return findUpgrade(state.getMarket().getTimeline(), entries, period)
+    OptionalLong version1Period = timeline.findLastVersion1Start(period);
+    if (version1Period.isPresent()) {
+      Ruleset ruleset = timeline.findRuleset(version1Period.getAsLong()).orElseThrow();
+      return Optional.of(
+          new RulesetEntry(
+              UPGRADE_CALLER, version1Period.getAsLong(), ruleset.withVersion(2).toCanonicalJson()));
+    }
+    return findUpgrade(timeline, state.getMarket().getRulesets(), period)
         .map(
             ruleset ->
                 resolveEffectivePeriod(
@@ -90,25 +98,22 @@ final class RulesetPlanner {
 
   /**
    * An administrator's choice stands: a pending ruleset postpones the upgrade, and a journal that
-   * has had version 3 gets none. Version 1 gets none because it dispatches bookings differently.
+   * has had the algorithm's newest version gets none.
    */
   private Optional<Ruleset> findUpgrade(
       RulesetTimeline timeline, List<RulesetEntry> entries, long period) {
-    if (defaultAlgorithmVersion < 3
-        || !(timeline.findRuleset(period).orElse(null) instanceof Ruleset.PayAsInstructed ruleset)
-        || ruleset.algorithmVersion() != 2
-        || ruleset.toleranceBp() == Ruleset.PayAsInstructed.FULL_TOLERANCE_BP
-        || entries.stream()
-            .anyMatch(entry -> entry.effectivePeriod() > period || isThirdVersion(entry))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new Ruleset.PayAsInstructed(
-            3,
-            ruleset.assessmentWindowS(),
-            ruleset.toleranceBp(),
-            ruleset.nonDeliveryPrice(),
-            ruleset.attributionGraceS()));
+    return timeline
+        .findRuleset(period)
+        .filter(_ -> defaultAlgorithmVersion == Ruleset.LATEST_ALGORITHM_VERSION)
+        .filter(ruleset -> !ruleset.hasBaselineRule())
+        .map(ruleset -> ruleset.upgradeToNewestVersion((int) (state.getPeriodStartMillis(1) / 1000)))
+        .filter(
+            newest ->
+                entries.stream()
+                    .noneMatch(
+                        entry ->
+                            entry.effectivePeriod() > period
+                                || parseRuleset(entry).version().equals(newest.version())));
   }
 
   /** Returns the withdrawal of a pending upgrade that would end the ruleset of {@code change}. */
@@ -116,22 +121,20 @@ final class RulesetPlanner {
     if (!(change instanceof RulesetEntry ruleset)) {
       return Optional.empty();
     }
-    Map<Long, String> callerByPeriod = new TreeMap<>();
-    state
-        .getMarket()
-        .getRulesets()
-        .forEach(entry -> callerByPeriod.put(entry.effectivePeriod(), entry.caller()));
-    return callerByPeriod.entrySet().stream()
+    Map<Long, RulesetEntry> entryByPeriod = new TreeMap<>();
+    state.getMarket().getRulesets().forEach(entry -> entryByPeriod.put(entry.effectivePeriod(), entry));
+    return entryByPeriod.values().stream()
         .filter(
             entry ->
-                entry.getKey() > ruleset.effectivePeriod()
-                    && entry.getValue().equals(UPGRADE_CALLER))
+                entry.effectivePeriod() > ruleset.effectivePeriod()
+                    && entry.caller().equals(UPGRADE_CALLER)
+                    && parseRuleset(entry).algorithmVersion() > 2)
         .findFirst()
-        .map(entry -> new RulesetWithdrawal(UPGRADE_CALLER, entry.getKey()));
+        .map(entry -> new RulesetWithdrawal(UPGRADE_CALLER, entry.effectivePeriod()));
   }
 
-  private static boolean isThirdVersion(RulesetEntry entry) {
-    return Ruleset.parseCanonical(entry.canonicalJson()).algorithmVersion() >= 3;
+  private static Ruleset parseRuleset(RulesetEntry entry) {
+    return Ruleset.parseCanonical(entry.canonicalJson());
   }
 
   /** A withdrawn entry is forgotten, so the leader would journal the upgrade again at once. */
@@ -141,15 +144,18 @@ final class RulesetPlanner {
             .collect(
                 Collectors.partitioningBy(
                     entry -> entry.effectivePeriod() == withdrawal.effectivePeriod()));
-    if (entriesByWithdrawal.getOrDefault(true, List.of()).stream()
-            .anyMatch(RulesetPlanner::isThirdVersion)
-        && findUpgrade(
+    Optional<String> upgradeVersion =
+        findUpgrade(
                 previewChange(withdrawal),
                 entriesByWithdrawal.getOrDefault(false, List.of()),
                 state.getPeriod(timeMillis))
-            .isPresent()) {
+            .map(Ruleset::version);
+    if (entriesByWithdrawal.getOrDefault(true, List.of()).stream()
+        .anyMatch(entry -> upgradeVersion.equals(Optional.of(parseRuleset(entry).version())))) {
       throw new IllegalArgumentException(
-          "the ruleset that ends pay-as-instructed/2 can be replaced, but not withdrawn; publish another one from "
+          "the ruleset that starts "
+              + upgradeVersion.orElseThrow()
+              + " can be replaced, but not withdrawn; publish another one from "
               + Instant.ofEpochMilli(state.getPeriodStartMillis(withdrawal.effectivePeriod())));
     }
   }

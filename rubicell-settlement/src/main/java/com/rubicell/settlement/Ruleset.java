@@ -23,7 +23,7 @@ public sealed interface Ruleset {
   int METER_STEP_JOULES = 36_000;
 
   /** The version of {@code pay-as-instructed} with which a new cluster starts. */
-  int LATEST_ALGORITHM_VERSION = 3;
+  int LATEST_ALGORITHM_VERSION = PayAsInstructed.NEWEST_VERSION;
 
   /** Pays instructed energy and charges for shortfalls. Prices are in 0.00001 GBP per MWh. */
   record PayAsInstructed(
@@ -88,6 +88,14 @@ public sealed interface Ruleset {
     return algorithmVersion() >= (this instanceof PayAsInstructed ? 4 : 3);
   }
 
+  default Ruleset withVersion(int version) {
+    return switch (this) {
+      case PayAsInstructed(_, int window, int tolerance, long price, int grace) ->
+          new PayAsInstructed(version, window, tolerance, price, grace);
+      case GbBalancing(_, long price, int grace) -> new GbBalancing(version, price, grace);
+    };
+  }
+
   /**
    * Returns the newest version of this algorithm. It has the same parameters, except that a value
    * which that version refuses becomes the nearest one that it accepts.
@@ -109,9 +117,7 @@ public sealed interface Ruleset {
             ruleset.nonDeliveryPrice(),
             attributionGraceS());
       }
-      case GbBalancing ruleset ->
-          new GbBalancing(
-              GbBalancing.NEWEST_VERSION, ruleset.provisionalSystemPrice(), attributionGraceS());
+      case GbBalancing _ -> withVersion(GbBalancing.NEWEST_VERSION);
     };
   }
 

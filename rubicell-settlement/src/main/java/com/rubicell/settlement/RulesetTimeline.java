@@ -1,5 +1,6 @@
 package com.rubicell.settlement;
 
+import java.util.OptionalLong;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
@@ -48,6 +49,19 @@ public final class RulesetTimeline {
     return usesMarketInputs(period, period);
   }
 
+  /** Returns the first period after {@code period} of the last version 1 ruleset that has one. */
+  public OptionalLong findLastVersion1Start(long period) {
+    for (var entry : rulesetByPeriod.descendingMap().entrySet()) {
+      if (!entry.getValue().hasSpanRule()) {
+        return OptionalLong.of(Math.max(entry.getKey(), period + 1));
+      }
+      if (entry.getKey() <= period + 1) {
+        break;
+      }
+    }
+    return OptionalLong.empty();
+  }
+
   /** Returns the first period with a version 2 algorithm, or {@link Long#MAX_VALUE}. */
   public long getFirstSpanRulePeriod() {
     for (Map.Entry<Long, Ruleset> entry : rulesetByPeriod.entrySet()) {
@@ -56,6 +70,12 @@ public final class RulesetTimeline {
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  /** Returns whether {@code period} or a later one is under the baseline rule. */
+  public boolean hasBaselineRuleFrom(long period) {
+    return findRuleset(period).filter(Ruleset::hasBaselineRule).isPresent()
+        || rulesetByPeriod.tailMap(period).values().stream().anyMatch(Ruleset::hasBaselineRule);
   }
 
   /** Returns whether any period, past or future, has a version 2 algorithm. */

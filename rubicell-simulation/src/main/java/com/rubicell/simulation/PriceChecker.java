@@ -1,7 +1,7 @@
 package com.rubicell.simulation;
 
-import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.CarriedPrices;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RulesetEntry;
@@ -29,13 +29,13 @@ final class PriceChecker {
                     Ruleset.parseCanonical(entry.canonicalJson())
                         .version()
                         .equals("gb-balancing/1");
-            case BidOfferPrices prices -> {
+            case BidOfferLadders prices -> {
               hasPrices = true;
               prices
                   .regions()
                   .forEach(region -> getPricedRegions(prices.period()).set(region.regionIndex()));
             }
-            case CarriedPrices _ -> hasPrices = true;
+            case CarriedLadders _ -> hasPrices = true;
             case Refusal refusal when refusal.reason() == RefusalReason.MISSING_PRICES -> {
               long period = header.timeMillis() / 1000 / context.settings().periodSeconds();
               Check.P1_OUTCOME.require(

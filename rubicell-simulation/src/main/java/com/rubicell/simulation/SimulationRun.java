@@ -52,8 +52,9 @@ final class SimulationRun {
             /* electionTimeoutMillis= */ random.nextBoolean()
                 ? DEFAULT_ELECTION_TIMEOUT_MILLIS
                 : 120);
-    // Two thirds of the clusters start as an upgraded one does.
-    int firstAlgorithmVersion = 1 + random.nextInt(Ruleset.LATEST_ALGORITHM_VERSION);
+    // Most clusters start as an upgraded one does. Version 1 accepts only ceases for a period.
+    int firstAlgorithmVersion =
+        Math.max(periodSeconds > 60 ? 2 : 1, 1 + random.nextInt(Ruleset.LATEST_ALGORITHM_VERSION));
     context =
         new RunContext(
             scenario,
@@ -77,7 +78,9 @@ final class SimulationRun {
     var liveness = new LivenessChecker(context, cluster, operator);
     if (context.scenario().checksLiveness()) {
       waitForAcknowledgements(cluster, faults, context.simulation().getTimeMillis() / 1000 + 3);
-      liveness.runUncheckedLoad(Duration.ofSeconds(2));
+      int version1Seconds =
+          context.firstAlgorithmVersion() == 1 ? context.settings().periodSeconds() : 0;
+      liveness.runUncheckedLoad(Duration.ofSeconds(2L + version1Seconds));
     }
     switch (context.scenario()) {
       case RANDOM_FAULTS -> runRandomFaults(administrator, operator, faults);

@@ -1,6 +1,7 @@
 package com.rubicell.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.settlement.Ruleset;
@@ -8,12 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatedAdministratorTest {
   @ParameterizedTest
-  @CsvSource({"1, true", "2, false"})
-  void lateImportLeavesOnlyTheFirstGbVersionWithoutPrices(int version, boolean lacksPrices) {
+  @ValueSource(ints = {1, 2, 3})
+  void lateImportLeavesNoGbVersionWithoutPrices(int version) {
     RunContext context = new SimulationRun(1, /* printsTrace= */ false).getContext();
     var cluster = new SimulatedCluster(context);
     var administrator = new SimulatedAdministrator(context, cluster);
@@ -27,8 +28,8 @@ class SimulatedAdministratorTest {
     var isAccepted = new AtomicBoolean();
     operator.submitToFleet(0, _ -> isAccepted.set(true));
     context.simulation().runFor(Duration.ofSeconds(2));
-    assertEquals(lacksPrices, cluster.priceChecker.needsFirstImport());
-    assertEquals(!lacksPrices, isAccepted.getAndSet(false));
+    assertFalse(cluster.priceChecker.needsFirstImport());
+    assertTrue(isAccepted.getAndSet(false));
 
     administrator.importPrices();
     context.simulation().runFor(Duration.ofSeconds(3L * context.settings().periodSeconds()));

@@ -1,5 +1,6 @@
 package com.rubicell.api.route;
 
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -106,18 +107,31 @@ final class MarketImportReport {
     if (value.result() != Result.CHANGED) {
       json.put("reason", value.result().name().toLowerCase(Locale.ROOT));
     }
-    putPrices(json, "previous", value.previousPrices());
-    putPrices(json, "proposed", value.proposedPrices());
+    putPrices(json, "previous", value.previousPrices(), value.previousPairs());
+    putPrices(json, "proposed", value.proposedPrices(), value.proposedPairs());
     return json;
   }
 
-  private static void putPrices(ObjectNode json, String name, List<Long> prices) {
+  private static void putPrices(ObjectNode json, String name, List<Long> prices, List<Pair> pairs) {
     if (prices.size() == 1) {
       json.putObject(name).put("system_price_per_mwh", formatPrice(prices.getFirst()));
     } else if (!prices.isEmpty()) {
       json.putObject(name)
           .put("offer_price_per_mwh", formatPrice(prices.getFirst()))
-          .put("bid_price_per_mwh", formatPrice(prices.getLast()));
+          .put("bid_price_per_mwh", formatPrice(prices.getLast()))
+          .set("pairs", formatPairs(pairs));
     }
+  }
+
+  static ArrayNode formatPairs(List<Pair> pairs) {
+    ArrayNode json = JsonNodeFactory.instance.arrayNode();
+    for (Pair pair : pairs) {
+      json.addObject()
+          .put("pair_id", pair.pairId())
+          .put("band_w", pair.bandWatts())
+          .put("offer_price_per_mwh", formatPrice(pair.offerPrice()))
+          .put("bid_price_per_mwh", formatPrice(pair.bidPrice()));
+    }
+    return json;
   }
 }

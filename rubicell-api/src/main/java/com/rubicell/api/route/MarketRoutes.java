@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Imports and shows the market inputs of {@code gb-balancing}. An invalid file journals nothing.
+ * Imports and shows prices and baselines. An invalid file journals nothing.
  */
 public final class MarketRoutes {
   /** Leaves room for a download of the whole market as JSON. */
@@ -184,7 +184,16 @@ public final class MarketRoutes {
                   json.put(
                           "offer_price_per_mwh",
                           MarketImportReport.formatPrice(prices.offerPrice()))
-                      .put("bid_price_per_mwh", MarketImportReport.formatPrice(prices.bidPrice())));
+                      .put("bid_price_per_mwh", MarketImportReport.formatPrice(prices.bidPrice()))
+ .set("pairs", MarketImportReport.formatPairs(values.pairs())));
+      values
+          .measuredBaseline()
+          .ifPresent(
+              measured ->
+                  json.putObject("measured_baseline")
+                      .put("power_w", measured.watts())
+                      .put("from", Instant.ofEpochSecond(measured.startSecond()).toString())
+                      .put("to", Instant.ofEpochSecond(measured.endSecond()).toString()));
       ArrayNode baseline = json.putArray("baseline");
       for (Baseline.Segment segment : values.baseline()) {
         baseline

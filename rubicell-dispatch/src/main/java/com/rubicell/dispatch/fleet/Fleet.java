@@ -39,6 +39,9 @@ public final class Fleet {
   private final List<Region> regions = new ArrayList<>();
   private final Map<String, Integer> indexByRegionId = new TreeMap<>();
 
+  /** By region index and offset. The value of a vacated offset is undefined. */
+  private final List<IntArrayList> batteryIndexesByRegion = new ArrayList<>();
+
   /** Moves and retirements that are journaled but not yet in effect, in journal order. */
   private final ArrayDeque<PlannedChange> plannedChanges = new ArrayDeque<>();
 
@@ -75,12 +78,14 @@ public final class Fleet {
     for (int i = 0; i < snapshot.regionIds().size(); i++) {
       addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
     }
+    var indexes = IntStream.range(0, Integer.MAX_VALUE).iterator();
     batteries =
         new BatteryTable(
             snapshot.batteries(),
             battery -> {
               updateRegion(battery, 0);
               countTransfer(battery, 1);
+              recordOffset(battery, indexes.nextInt());
             });
     isBatching = snapshot.isBatching();
     exclusionTimers = new ExclusionTimers(snapshot.exclusionExpiries());
@@ -130,6 +135,11 @@ public final class Fleet {
   /** Returns the battery's index, or -1. */
   public int findBatteryIndex(String batteryId) {
     return batteries.findIndex(batteryId);
+  }
+
+  /** {@code offset} must not be vacated. */
+  public int getBatteryIndex(int regionIndex, int offset) {
+    return batteryIndexesByRegion.get(regionIndex).getInt(offset);
   }
 
   public int getRegionCount() {
@@ -357,8 +367,17 @@ public final class Fleet {
 
   private void setBattery(int batteryIndex, Battery battery) {
     countTransfer(getBattery(batteryIndex), -1);
+    recordOffset(battery, batteryIndex);
     batteries.setBattery(batteryIndex, battery);
     countTransfer(battery, 1);
+  }
+
+  private void recordOffset(Battery battery, int batteryIndex) {
+    IntArrayList indexes = batteryIndexesByRegion.get(battery.regionIndex());
+    while (indexes.size() <= battery.regionOffset()) {
+      indexes.add(0);
+    }
+    indexes.set(battery.regionOffset(), batteryIndex);
   }
 
   private void countTransfer(Battery battery, int increment) {
@@ -372,10 +391,12 @@ public final class Fleet {
 
   private void addRegion(String regionId, byte[] states) {
     indexByRegionId.put(regionId, regions.size());
+    batteryIndexesByRegion.add(new IntArrayList());
     regions.add(new Region(regionId, states));
   }
 
   private void addBattery(Battery battery) {
+    recordOffset(battery, batteries.getBatteryCount());
     batteries.addBattery(battery);
     updateRegion(battery, 0);
   }

@@ -1,12 +1,12 @@
 package com.rubicell.dispatch.market;
 
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketImport.Result;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
-import com.rubicell.model.dispatch.CarriedPrices;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
@@ -32,7 +32,8 @@ public final class ImportPlan {
             ? version.price().period()
             : proposal.getHeaderPeriod();
     switch (proposal) {
-      case BidOfferPrices prices -> planPrices(prices);
+      case BidOfferPrices prices -> planPrices(prices.toLadders());
+      case BidOfferLadders ladders -> planPrices(ladders);
       case Baseline baseline -> planBaseline(baseline);
       case SystemPriceVersion version -> planSystemPrice(version.price(), Optional.of(version));
       default -> planSystemPrice((SystemPrice) proposal, Optional.empty());
@@ -40,7 +41,10 @@ public final class ImportPlan {
   }
 
   public static boolean isProposal(DispatchEntry entry) {
-    return entry.getHeaderPeriod() != EntryHeader.NO_PERIOD || entry instanceof SystemPriceVersion;
+    return switch (entry) {
+      case BidOfferPrices _, BidOfferLadders _, Baseline _, SystemPrice _, SystemPriceVersion _ -> true;
+      default -> false;
+    };
   }
 
   public List<DispatchEntry> getEntries() {
@@ -51,16 +55,16 @@ public final class ImportPlan {
     return new MarketImport(index, period, values);
   }
 
-  private void planPrices(BidOfferPrices proposal) {
-    List<RegionPrices> accepted = new ArrayList<>();
-    List<RegionPrices> carried = new ArrayList<>();
-    for (RegionPrices prices : proposal.regions()) {
+  private void planPrices(BidOfferLadders proposal) {
+    List<RegionLadder> accepted = new ArrayList<>();
+    List<RegionLadder> carried = new ArrayList<>();
+    for (RegionLadder prices : proposal.regions()) {
       int regionIndex = prices.regionIndex();
-      Optional<RegionPrices> previous = ledger.findPrices(regionIndex, period, currentPeriod);
+      Optional<RegionLadder> previous = ledger.findPrices(regionIndex, period, currentPeriod);
       Optional<Result> refusal =
-          findRefusal(regionIndex, ledger.acceptsFirstPrices(regionIndex, period, currentPeriod));
+          findRefusal(ledger.isFixed(regionIndex, period), ledger.acceptsFirstPrices(regionIndex, period, currentPeriod));
       RegionMarket region = ledger.getRegion(regionIndex);
-      Optional<RegionPrices> imported = region.findImportedPrices(period);
+      Optional<RegionLadder> imported = region.findImportedPrices(period);
       boolean isEqual = previous.equals(Optional.of(prices));
       Result result;
       if (refusal.isEmpty() && imported.isEmpty()) {
@@ -69,11 +73,11 @@ public final class ImportPlan {
         result = isEqual ? Result.UNCHANGED : refusal.orElse(Result.CHANGED);
       }
       boolean needsEntry =
-          addValue(
+          addValue(new MarketImport.Value(
               regionIndex,
               result,
               previous.map(ImportPlan::listPrices).orElse(List.of()),
-              listPrices(prices));
+              listPrices(prices), previous.map(RegionLadder::pairs).orElse(List.of()), prices.pairs()));
       if (needsEntry) {
         accepted.add(prices);
       } else if (period >= currentPeriod
@@ -83,10 +87,10 @@ public final class ImportPlan {
       }
     }
     if (!accepted.isEmpty()) {
-      entries.add(new BidOfferPrices(proposal.caller(), period, accepted));
+      entries.add(new BidOfferLadders(proposal.caller(), period, accepted));
     }
     if (!carried.isEmpty()) {
-      entries.add(new CarriedPrices(new BidOfferPrices(proposal.caller(), period, carried)));
+      entries.add(new CarriedLadders(new BidOfferLadders(proposal.caller(), period, carried)));
     }
   }
 
@@ -104,12 +108,12 @@ public final class ImportPlan {
               Result result =
                   merged.equals(previous)
                       ? Result.UNCHANGED
-                      : findRefusal(regionIndex, /* ignoresPeriodStart= */ false)
+                      : findRefusal(ledger.isBaselineFixed(regionIndex, period), /* ignoresPeriodStart= */ false)
                           .orElse(
                               Set.copyOf(merged).containsAll(previous)
                                   ? Result.ADDED
                                   : Result.CHANGED);
-              if (addValue(regionIndex, result, List.of(), List.of())) {
+              if (addValue(new MarketImport.Value(regionIndex, result, List.of(), List.of()))) {
                 accepted.addAll(merged);
               }
             });
@@ -132,11 +136,7 @@ public final class ImportPlan {
     } else {
       result = previous.price().isEmpty() ? Result.ADDED : Result.CHANGED;
     }
-    if (addValue(
-        MarketImport.NO_REGION,
-        result,
-        previous.price().stream().toList(),
-        List.of(proposal.price()))) {
+    if (addValue(new MarketImport.Value(MarketImport.NO_REGION, result, previous.price().stream().toList(), List.of(proposal.price())))) {
       entries.add(proposal);
     }
     if (result != Result.UNUSED_BY_RULESET && createdAtMillis > previous.createdAtMillis()) {
@@ -144,23 +144,22 @@ public final class ImportPlan {
     }
   }
 
-  private Optional<Result> findRefusal(int regionIndex, boolean ignoresPeriodStart) {
+  private Optional<Result> findRefusal(boolean isFixed, boolean ignoresPeriodStart) {
     if (period <= currentPeriod && !ignoresPeriodStart) {
       return Optional.of(Result.PERIOD_HAS_BEGUN);
     }
-    return ledger.isFixed(regionIndex, period)
+    return isFixed
         ? Optional.of(Result.FIXED_BY_INSTRUCTION)
         : Optional.empty();
   }
 
   /** Returns whether the value needs an entry. */
-  private boolean addValue(
-      int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices) {
-    values.add(new MarketImport.Value(regionIndex, result, previousPrices, proposedPrices));
-    return result == Result.ADDED || result == Result.CHANGED;
+  private boolean addValue(MarketImport.Value value) {
+    values.add(value);
+    return value.result() == Result.ADDED || value.result() == Result.CHANGED;
   }
 
-  private static List<Long> listPrices(RegionPrices prices) {
-    return List.of(prices.offerPrice(), prices.bidPrice());
+  private static List<Long> listPrices(RegionLadder ladder) {
+    return List.of(ladder.toPrices().offerPrice(), ladder.toPrices().bidPrice());
   }
 }

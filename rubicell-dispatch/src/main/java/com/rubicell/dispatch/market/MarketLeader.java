@@ -1,7 +1,13 @@
 package com.rubicell.dispatch.market;
 
-import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import java.util.stream.LongStream;
+import java.util.function.LongFunction;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import java.util.Map;
+import java.util.TreeMap;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -13,11 +19,12 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
- * Makes sure that every period of an accepted instruction has journaled prices, during one
+ * Makes sure that every period of an accepted instruction has journaled prices and a baseline, during one
  * leadership. Its ledger includes the entries that are appended but not yet applied.
  */
 public final class MarketLeader {
   private final MarketLedger ledger;
+  private final BaselineMeter meter;
   private final Appender appender;
   private long firstRetainedPeriod;
 
@@ -26,7 +33,8 @@ public final class MarketLeader {
     long appendEntry(DispatchEntry entry, long timeMillis);
   }
 
-  public MarketLeader(MarketLedger appliedLedger, Appender appender) {
+  public MarketLeader(MarketLedger appliedLedger, BaselineMeter meter, Appender appender) {
+ this.meter = meter;
     ledger = appliedLedger.copy();
     this.appender = appender;
   }
@@ -67,7 +75,7 @@ public final class MarketLeader {
   }
 
   /**
-   * Journals and fixes the prices that {@code decision} needs. Its own entry must follow at once.
+   * Journals and fixes the prices and baselines that {@code decision} needs. Its own entry must follow at once.
    */
   public void prepareDecision(DispatchEntry decision, long timeMillis) {
     Instruction instruction = MarketLedger.findPricedInstruction(decision).orElse(null);
@@ -79,6 +87,7 @@ public final class MarketLeader {
             period,
             timeMillis);
       }
+      journalMeasurements(ledger.listBaselinePeriods(instruction.getSpan()), _ -> instruction.getRegionIndexes(), timeMillis);
       ledger.applyEntry(decision);
     }
   }
@@ -87,19 +96,78 @@ public final class MarketLeader {
    * Journals the last prices for the next period, because version 1 ignores them once it begins.
    */
   public void prepareNextPeriod(long timeMillis) {
+    meter.sampleRegions(timeMillis);
     long currentPeriod = ledger.getPeriod(timeMillis);
     if (currentPeriod > firstRetainedPeriod) {
       firstRetainedPeriod = currentPeriod;
       ledger.removePeriodsBefore(currentPeriod);
+      journalNewMeasurements(currentPeriod, timeMillis);
+      journalMeasurements(
+          LongStream.rangeClosed(currentPeriod + 1, currentPeriod + MarketLedger.BASELINE_PERIOD_COUNT)
+              .filter(ledger::hasBaselineRule)
+              .toArray(),
+          this::listDeferredRegions,
+          timeMillis);
     }
     if (ledger.getTimeline().usesMarketInputs(currentPeriod + 1)) {
       carryPricesForward(ledger.getRegionIndexes(), currentPeriod + 1, timeMillis);
     }
   }
 
-  private Optional<RegionPrices> findUnjournaledPrices(
+  /** Journals the measurement of each region for each period that does not have a fixed one. */
+  private void journalMeasurements(
+      long[] periods, LongFunction<int[]> regionFinder, long timeMillis) {
+    Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
+    for (long period : periods) {
+      List<Measurement> measurements = new ArrayList<>();
+      for (int regionIndex : regionFinder.apply(period)) {
+        RegionMarket region = ledger.getRegion(regionIndex);
+        if (region.findFixedMeasurement(period).isEmpty()) {
+          measurements.add(
+              measurementByRegion.computeIfAbsent(
+                  regionIndex,
+                  _ -> meter.selectMeasurement(regionIndex, region.findLastMeasurement(), timeMillis)));
+        }
+      }
+      appendMeasurements(period, measurements, timeMillis);
+    }
+  }
+
+  private int[] listDeferredRegions(long period) {
+    return ledger.getRegionIndexes().stream()
+        .filter(index -> ledger.getRegion(index).isDeferred(period))
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  /** A new leader may decide an instruction before any gateway reports, and then uses these. */
+  private void journalNewMeasurements(long period, long timeMillis) {
+    if (ledger.hasBaselineRule(period)) {
+      appendMeasurements(
+          period,
+          meter.listMeasurements().stream()
+              .filter(
+                  measurement -> {
+                    RegionMarket region = ledger.getRegion(measurement.regionIndex());
+                    return region.findFixedMeasurement(period).isEmpty()
+                        && measurement.endSecond()
+                            > region.findLastMeasurement().map(Measurement::endSecond).orElse(0L);
+                  })
+              .toList(),
+          timeMillis);
+    }
+  }
+
+  private void appendMeasurements(long period, List<Measurement> measurements, long timeMillis) {
+    if (!measurements.isEmpty()) {
+      appendEntry(
+          new MeasuredBaseline(MarketLedger.LEADER_CALLER, period, measurements), timeMillis);
+    }
+  }
+
+  private Optional<RegionLadder> findUnjournaledPrices(
       int regionIndex, long period, long timeMillis) {
-    Optional<RegionPrices> prices =
+    Optional<RegionLadder> prices =
         ledger.findPrices(regionIndex, period, ledger.getPeriod(timeMillis));
     return prices.equals(ledger.getRegion(regionIndex).findJournaledPrices(period))
         ? Optional.empty()
@@ -107,13 +175,13 @@ public final class MarketLeader {
   }
 
   private void carryPricesForward(Collection<Integer> regionIndexes, long period, long timeMillis) {
-    List<RegionPrices> regions = new ArrayList<>();
+    List<RegionLadder> regions = new ArrayList<>();
     for (int regionIndex : regionIndexes) {
       findUnjournaledPrices(regionIndex, period, timeMillis).ifPresent(regions::add);
     }
     if (!regions.isEmpty()) {
       appendEntry(
-          new BidOfferPrices(MarketLedger.CARRY_FORWARD_CALLER, period, regions), timeMillis);
+          new BidOfferLadders(MarketLedger.LEADER_CALLER, period, regions), timeMillis);
     }
   }
 }

@@ -1,9 +1,12 @@
 package com.rubicell.dispatch.market;
 
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.CarriedLadders;
+import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
@@ -31,8 +34,14 @@ import java.util.stream.LongStream;
 
 /** The journaled inputs to the money: rulesets, prices, baselines, and which of them are fixed. */
 public final class MarketLedger {
-  /** The caller of the prices that a leader journals again for a later period. */
-  static final String CARRY_FORWARD_CALLER = "node:dispatch";
+  /** The caller of what a leader journals by itself, such as prices for a later period. */
+  static final String LEADER_CALLER = "node:dispatch";
+
+  /**
+   * The periods of an instruction whose baselines are journaled at its acceptance: all of them, if
+   * they are half hours. A later one gets its baseline this many periods ahead.
+   */
+  static final int BASELINE_PERIOD_COUNT = 50;
 
   private final long periodMillis;
   private final List<RulesetEntry> rulesets = new ArrayList<>();
@@ -98,19 +107,26 @@ public final class MarketLedger {
         rulesets.removeIf(ruleset -> ruleset.effectivePeriod() == withdrawal.effectivePeriod());
         timeline.applyEntry(withdrawal);
       }
-      case BidOfferPrices prices -> {
-        boolean isImported = !prices.caller().equals(CARRY_FORWARD_CALLER);
-        for (RegionPrices region : prices.regions()) {
-          getOrAddRegion(region.regionIndex()).addPrices(prices.period(), region, isImported);
+      case BidOfferPrices prices -> applyEntry(prices.toLadders());
+      case BidOfferLadders ladders -> {
+        boolean isImported = !ladders.caller().equals(LEADER_CALLER);
+        for (RegionLadder region : ladders.regions()) {
+          getOrAddRegion(region.regionIndex()).addPrices(ladders.period(), region, isImported);
         }
       }
       case CarriedPrices(BidOfferPrices prices) ->
-          prices
+          applyEntry(new CarriedLadders(prices.toLadders()));
+      case CarriedLadders(BidOfferLadders ladders) ->
+          ladders
               .regions()
               .forEach(
                   region ->
                       getOrAddRegion(region.regionIndex())
-                          .addImportedPrices(prices.period(), region));
+                          .addImportedPrices(ladders.period(), region));
+      case MeasuredBaseline baseline ->
+          baseline
+              .regions()
+              .forEach(region -> getOrAddRegion(region.regionIndex()).addMeasurement(baseline.period(), region));
       case Baseline baseline ->
           groupByRegion(baseline)
               .forEach(
@@ -155,9 +171,11 @@ public final class MarketLedger {
                 new MarketValues.PeriodValues(
                     period,
                     timeline.findRuleset(period).map(Ruleset::version).orElse(""),
-                    findPrices(regionIndex, period, currentPeriod),
+                    findPrices(regionIndex, period, currentPeriod).map(RegionLadder::toPrices),
+                    findPrices(regionIndex, period, currentPeriod).map(RegionLadder::pairs).orElse(List.of()),
                     getRegion(regionIndex).getBaseline(period),
-                    isFixed(regionIndex, period)
+                    getRegion(regionIndex).findFixedMeasurement(period),
+                    isBaselineFixed(regionIndex, period)
                         || (period <= currentPeriod
                             && !acceptsFirstPrices(regionIndex, period, currentPeriod))))
         .toList();
@@ -201,10 +219,22 @@ public final class MarketLedger {
         : new long[0];
   }
 
+  /** Returns the periods of {@code span} whose measured baselines precede its instruction. */
+  long[] listBaselinePeriods(Span span) {
+    return LongStream.rangeClosed(getPeriod(span.startMillis()), getPeriod(span.endMillis() - 1))
+        .limit(BASELINE_PERIOD_COUNT)
+        .filter(this::hasBaselineRule)
+        .toArray();
+  }
+
+  public boolean hasBaselineRule(long period) {
+    return timeline.findRuleset(period).filter(Ruleset::hasBaselineRule).isPresent();
+  }
+
   /** Returns the prices that apply to a period, once they are journaled for it. */
-  Optional<RegionPrices> findPrices(int regionIndex, long period, long currentPeriod) {
+  Optional<RegionLadder> findPrices(int regionIndex, long period, long currentPeriod) {
     RegionMarket region = getRegion(regionIndex);
-    Optional<RegionPrices> journaled = region.findJournaledPrices(period);
+    Optional<RegionLadder> journaled = region.findJournaledPrices(period);
     boolean isFinal =
         isFixed(regionIndex, period)
             || hasUnknownPrices(period)
@@ -232,6 +262,12 @@ public final class MarketLedger {
 
   boolean isFixed(int regionIndex, long period) {
     return getRegion(regionIndex).isCovered(period) && hasSpanRule(period);
+  }
+
+  boolean isBaselineFixed(int regionIndex, long period) {
+    return isFixed(regionIndex, period)
+        || getRegion(regionIndex).isDeferred(period)
+        || getRegion(regionIndex).findFixedMeasurement(period).isPresent();
   }
 
   boolean hasSpanRule(long period) {
@@ -270,10 +306,20 @@ public final class MarketLedger {
     for (long period : listMarketPeriods(instruction.getSpan())) {
       markCovered(instruction, period);
     }
+    for (long period : listBaselinePeriods(instruction.getSpan())) {
+      instruction.regions().forEach(split -> getOrAddRegion(split.regionIndex()).fixBaseline(period));
+    }
+    long endPeriod = getPeriod(instruction.getEndMillis() - 1);
+    if (endPeriod - getPeriod(instruction.startMillis()) >= BASELINE_PERIOD_COUNT
+        && timeline.hasBaselineRuleFrom(getPeriod(instruction.startMillis()))) {
+      instruction
+          .regions()
+          .forEach(split -> getOrAddRegion(split.regionIndex()).deferBaselinesUntil(endPeriod));
+    }
     // Version 1 carries a replaced instruction until its end, so a later gb-balancing/1 would bill
     // it.
     long lastPeriod =
-        Math.min(getPeriod(instruction.getEndMillis() - 1), timeline.getFirstSpanRulePeriod() - 1);
+        Math.min(endPeriod, timeline.getFirstSpanRulePeriod() - 1);
     if (lastPeriod >= getPeriod(instruction.startMillis())) {
       markCovered(instruction, lastPeriod);
     }

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.request;
 
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
+import com.rubicell.protocol.Since;
 import java.util.List;
 
 /** What became of each value of a proposed market entry, as of entry {@code index}. */
@@ -31,5 +33,11 @@ public record MarketImport(long index, long period, List<Value> values)
    * @param proposedPrices the offer and bid price, or the system price; empty for a baseline
    */
   public record Value(
-      int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices) {}
+      int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices, @Since(6) List<Pair> previousPairs, @Since(6) List<Pair> proposedPairs) {
+    /** Creates a value that is not a ladder. */
+    public Value(
+        int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices) {
+      this(regionIndex, result, previousPrices, proposedPrices, List.of(), List.of());
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package com.rubicell.dispatch.request;
 
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
+import com.rubicell.protocol.Since;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import java.util.List;
@@ -16,6 +19,8 @@ public record MarketValues(List<PeriodValues> periods) implements DispatchReply 
       long period,
       String algorithm,
       Optional<RegionPrices> prices,
+      @Since(6) List<Pair> pairs,
       List<Baseline.Segment> baseline,
+      @Since(6) Optional<Measurement> measuredBaseline,
       boolean isFixed) {}
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -32,8 +33,8 @@ class MarketLeaderTest {
     }
     assertEquals(
         List.of(
-            new BidOfferPrices("node:dispatch", 2, PRICES),
-            new BidOfferPrices("node:dispatch", 3, PRICES)),
+            new BidOfferPrices("node:dispatch", 2, PRICES).toLadders(),
+            new BidOfferPrices("node:dispatch", 3, PRICES).toLadders()),
         entries);
   }
 
@@ -85,7 +86,7 @@ class MarketLeaderTest {
     leader.appendEntry(new BidOfferPrices("test", 2, List.of(newPrices)), 0);
     entries.forEach(ledger::applyEntry);
 
-    assertEquals(Optional.of(newPrices), ledger.findPrices(0, 5, 5));
+    assertEquals(Optional.of(newPrices), ledger.findPrices(0, 5, 5).map(RegionLadder::toPrices));
   }
 
   private static MarketLedger createLedger(int algorithmVersion, List<Long> unknownPricePeriods) {
@@ -106,6 +107,7 @@ class MarketLeaderTest {
   private MarketLeader createLeader(MarketLedger ledger) {
     return new MarketLeader(
         ledger,
+        new BaselineMeter(new FixedOutput()),
         (entry, _) -> {
           entries.add(entry);
           return entries.size();

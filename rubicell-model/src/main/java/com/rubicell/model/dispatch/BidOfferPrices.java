@@ -12,6 +12,11 @@ public record BidOfferPrices(String caller, long period, List<RegionPrices> regi
   /** One region's prices. */
   public record RegionPrices(int regionIndex, long offerPrice, long bidPrice) {}
 
+  public BidOfferLadders toLadders() {
+    return new BidOfferLadders(
+        caller, period, regions.stream().map(BidOfferLadders.RegionLadder::fromPrices).toList());
+  }
+
   @Override
   public long getHeaderPeriod() {
     return period;

@@ -63,7 +63,8 @@ public sealed interface DispatchEntry
         SigningKeyRetirement,
         BidOfferLadders,
         MeasuredBaseline,
-        OfflineBatteries {
+        OfflineBatteries,
+        CarriedLadders {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -62,6 +62,7 @@ public enum DispatchEntryType {
   IDENTITY_REVOCATION(80, IdentityRevocation.class),
   FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class),
   EXCLUSION_BY_ID(63, ExclusionById.class),
+  CARRIED_LADDERS(82, CarriedLadders.class),
   CARRIED_PRICES(53, CarriedPrices.class),
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
 
@@ -127,7 +128,7 @@ public enum DispatchEntryType {
       case TRIMMED_RESPLIT, RESPLIT_WITH_TERMS -> RESPLIT;
       case SPARSE_DELIVERY -> DELIVERY;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
-      case CARRIED_PRICES, BID_OFFER_LADDERS -> BID_OFFER_PRICES;
+      case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
       case MEASURED_BASELINE -> BASELINE;
       case FLEET_IMPORT_PART_WITH_RESERVES -> FLEET_IMPORT_PART;
       default -> this;

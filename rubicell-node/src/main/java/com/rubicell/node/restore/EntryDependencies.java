@@ -1,5 +1,9 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -78,6 +82,15 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case BidOfferPrices prices ->
           hasRegions(
               prices.regions().stream().mapToInt(BidOfferPrices.RegionPrices::regionIndex), 0);
+      case BidOfferLadders ladders ->
+          hasRegions(
+              ladders.regions().stream().mapToInt(BidOfferLadders.RegionLadder::regionIndex), 0);
+      case MeasuredBaseline baseline ->
+          hasRegions(
+              baseline.regions().stream().mapToInt(MeasuredBaseline.Measurement::regionIndex), 0);
+      case OfflineBatteries offline ->
+          Arrays.stream(offline.batteryIndexes()).allMatch(index -> index < state.getBatteryCount());
+      case CarriedLadders carried -> canApplyEntry(carried.ladders(), timeMillis);
       case CarriedPrices carried -> canApplyEntry(carried.prices(), timeMillis);
       case RulesetEntry _, RulesetWithdrawal _ -> leavesValidRulesets(entry);
       case Instruction instruction -> hasSplitOffsets(instruction.regions());

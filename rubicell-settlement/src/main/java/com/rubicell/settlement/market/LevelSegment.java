@@ -112,7 +112,7 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
             BigInteger.valueOf(endSecond - startSecond));
   }
 
-  private static long parseWatts(CsvRow row, String column) {
+  static long parseWatts(CsvRow row, String column) {
     long watts = MarketFile.getScaledDecimal(row, column, MEGAWATT_SCALE);
     if (watts < -InstructionRequest.MAX_WATTS || watts > InstructionRequest.MAX_WATTS) {
       throw row.createError(column, "must be from -1000000 to 1000000 MW");

@@ -2,8 +2,8 @@ package com.rubicell.settlement.market;
 
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.dispatch.Baseline;
-import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.SystemPrice;
@@ -37,9 +37,6 @@ public final class MarketCsv {
   private static final String SELL_PRICE = "System Sell Price(£/MWh) or systemSellPrice";
   private static final String BUY_PRICE = "System Buy Price(£/MWh) or systemBuyPrice";
   private static final String CREATION_TIME = "createdDateTime";
-  private static final String PAIR = "bidOfferPairNumber or pairId";
-  private static final String BID_PRICE = "bidPrice or bid";
-  private static final String OFFER_PRICE = "offerPrice or offer";
   private static final long NO_CREATION_TIME = Long.MIN_VALUE;
 
   private final String caller;
@@ -116,46 +113,34 @@ public final class MarketCsv {
     return entries;
   }
 
-  /** Takes the offer price of pair 1 and the bid price of pair -1, and ignores other pairs. */
-  public List<BidOfferPrices> parseBidOfferPrices(String sourceName, byte[] content) {
-    Map<Long, Map<Integer, Map<Integer, Long>>> pricesByStart = new TreeMap<>();
+  /** Reads each region's ladder. A pair without levels is the outermost of its side. */
+  public List<BidOfferLadders> parseBidOfferPrices(String sourceName, byte[] content) {
+    Map<Long, Map<Integer, LadderRows>> laddersByStart = new TreeMap<>();
     MarketFile.readRows(
         sourceName,
         content,
-        List.of(LevelSegment.UNIT, DATE, PERIOD, PAIR, BID_PRICE, OFFER_PRICE),
+        List.of(LevelSegment.UNIT, DATE, PERIOD, LadderRows.PAIR, LadderRows.BID_PRICE, LadderRows.OFFER_PRICE),
         row ->
             findRegionIndex(row)
                 .ifPresent(
-                    regionIndex -> {
-                      Map<Integer, Long> pricesByPair =
-                          pricesByStart
-                              .computeIfAbsent(parseStartSecond(row), _ -> new TreeMap<>())
-                              .computeIfAbsent(regionIndex, _ -> new TreeMap<>());
-                      int pair = row.getInt(PAIR);
-                      putPrice(pricesByPair, pair, row, pair > 0 ? OFFER_PRICE : BID_PRICE);
-                    }));
-    List<BidOfferPrices> entries = new ArrayList<>();
-    pricesByStart.forEach(
-        (startSecond, pricesByRegion) -> {
-          List<RegionPrices> regions = new ArrayList<>();
-          pricesByRegion.forEach(
-              (regionIndex, pricesByPair) -> {
-                Long offerPrice = pricesByPair.get(1);
-                Long bidPrice = pricesByPair.get(-1);
-                if (offerPrice == null || bidPrice == null) {
-                  throw new IllegalArgumentException(
-                      sourceName
-                          + ": "
-                          + regionIds.get(regionIndex)
-                          + " needs pairs 1 and -1 at "
-                          + Instant.ofEpochSecond(startSecond)
-                          + ", but has "
-                          + pricesByPair.keySet());
-                }
-                regions.add(new RegionPrices(regionIndex, offerPrice, bidPrice));
-              });
+                    regionIndex ->
+                        laddersByStart
+                            .computeIfAbsent(parseStartSecond(row), _ -> new TreeMap<>())
+                            .computeIfAbsent(regionIndex, _ -> new LadderRows())
+                            .addRow(row)));
+    List<BidOfferLadders> entries = new ArrayList<>();
+    laddersByStart.forEach(
+        (startSecond, rowsByRegion) -> {
+          List<RegionLadder> regions = new ArrayList<>();
+          rowsByRegion.forEach(
+              (regionIndex, rows) ->
+                  regions.add(
+                      rows.createLadder(
+                          regionIndex,
+                          sourceName + ": " + regionIds.get(regionIndex),
+                          Instant.ofEpochSecond(startSecond))));
           streamPeriods(startSecond, startSecond + HALF_HOUR_SECONDS)
-              .forEach(period -> entries.add(new BidOfferPrices(caller, period, regions)));
+              .forEach(period -> entries.add(new BidOfferLadders(caller, period, regions)));
           checkValueCount(sourceName, entries.size());
         });
     return entries;
@@ -225,7 +210,7 @@ public final class MarketCsv {
     }
   }
 
-  private static long parsePrice(CsvRow row, String column) {
+  static long parsePrice(CsvRow row, String column) {
     long price = MarketFile.getScaledDecimal(row, column, Money.PRICE_SCALE);
     if (price < -Money.MAX_PRICE || price > Money.MAX_PRICE) {
       throw row.createError(column, "must be from -1000000 to 1000000");

@@ -56,7 +56,7 @@ public final class MarketInputs {
         case SystemPrice price -> systemPrice = Optional.of(price.price());
         case Baseline baseline when isBeforePeriod -> applyBaseline(index, baseline);
         case MeasuredBaseline baseline when hasBaselineRule ->
-            baseline.regions().forEach(region -> applyMeasurement(index, region));
+            baseline.regions().forEach(region -> applyMeasurement(index, isBeforePeriod, region));
         case BidOfferPrices prices ->
             prices
                 .regions()
@@ -79,6 +79,12 @@ public final class MarketInputs {
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
         || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber()
         || entryType == DispatchEntryType.SYSTEM_PRICE.getNumber();
+  }
+
+  /** Returns whether an entry of that type is ignored if it follows its period's closing cut. */
+  public static boolean isFinalAtClose(int entryType) {
+    return entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
+        || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber();
   }
 
   RegionBaseline createBaseline(int regionIndex) {
@@ -119,10 +125,12 @@ public final class MarketInputs {
     }
   }
 
-  private void applyMeasurement(long entryIndex, Measurement measurement) {
+  private void applyMeasurement(long entryIndex, boolean isBeforePeriod, Measurement measurement) {
     long fixingIndex = getFixingIndex(measurement.regionIndex());
     if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
       measurementByRegion.put(measurement.regionIndex(), measurement);
+    } else if (entryIndex > fixingIndex && isBeforePeriod) {
+      measurementByRegion.putIfAbsent(measurement.regionIndex(), measurement);
     }
   }
 

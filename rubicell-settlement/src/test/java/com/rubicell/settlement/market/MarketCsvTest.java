@@ -9,9 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.Baseline;
-import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.LondonCalendar;
@@ -57,10 +58,37 @@ final class MarketCsvTest {
   }
 
   @Test
-  void takesTheFirstPairInEachDirection() {
+  void readsEveryPairWithItsBandAndBothPrices() {
+    String header = "nationalGridBmUnit,settlementDate,settlementPeriod,pairId,levelFrom,levelTo,bid,offer\n";
+    String rows =
+        """
+        B,1970-01-01,2,2,5,5,7,8
+        B,1970-01-01,2,-1,-98,-98,-185,15
+        B,1970-01-01,2,1,0.5,1.5,0,9999
+        """;
+    assertEquals(
+        createLadder(
+            new Pair(-1, 98_000_000, 1_500_000, -18_500_000),
+            new Pair(1, 1_000_000, 999_900_000, 0),
+            new Pair(2, 5_000_000, 800_000, 700_000)),
+        CSV.parseBidOfferPrices("f", encode(header + rows)));
+    assertError(
+        "must not be 0",
+        () -> CSV.parseBidOfferPrices("f", encode(header + "B,1970-01-01,2,0,5,5,7,8")));
+    assertError(
+        "must equal that of an earlier row",
+        () -> CSV.parseBidOfferPrices("f", encode(header + rows + "B,1970-01-01,2,2,6,6,7,8")));
+  }
+
+  private static List<BidOfferLadders> createLadder(Pair... pairs) {
+    return List.of(new BidOfferLadders("test", 1, List.of(new RegionLadder(1, List.of(pairs)))));
+  }
+
+  @Test
+  void takesTheFirstPairInEachDirectionWithoutLevels() {
     String rows = PAIRS + "B,1970-01-01,2,1,1,2\nB,1970-01-01,2,2,5,6\n";
     assertEquals(
-        List.of(new BidOfferPrices("test", 1, List.of(new RegionPrices(1, 200_000, 300_000)))),
+        createLadder(new Pair(-1, 0, 400_000, 300_000), new Pair(1, 0, 200_000, 100_000)),
         CSV.parseBidOfferPrices("f", encode(rows + "B,1970-01-01,2,-1,3,4")));
     assertError("needs pairs 1 and -1", () -> CSV.parseBidOfferPrices("f", encode(rows)));
   }
@@ -221,7 +249,7 @@ final class MarketCsvTest {
   void skipsUnitsOutsideTheFleetInInsightsPrices(String file) {
     var csv = new MarketCsv("test", 1_800, 0, List.of("A", "B"));
     assertEquals(
-        List.of(new BidOfferPrices("test", 1, List.of(new RegionPrices(1, 200_000, 300_000)))),
+        createLadder(new Pair(-1, 0, 400_000, 300_000), new Pair(1, 0, 200_000, 100_000)),
         csv.parseBidOfferPrices("f", encode(file)));
     assertEquals(List.of("", "OTHER-1"), csv.listSkippedUnits());
   }

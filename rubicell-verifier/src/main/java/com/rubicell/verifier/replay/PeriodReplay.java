@@ -1,5 +1,6 @@
 package com.rubicell.verifier.replay;
 
+import com.rubicell.settlement.period.MarketInputs;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -137,6 +138,9 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
         inputPaths.addAll(sealedRanges.listHeaderPaths());
         marketChunks.forEach(chunk -> inputPaths.add(chunk.path()));
         readingsBySeal.getLast().forEach(chunk -> inputPaths.add(chunk.path()));
+      }
+      if (previous.isPresent()) {
+        newMarketEntries.removeIf(entry -> MarketInputs.isFinalAtClose(entry.header().type()));
       }
       var marketEntries = new ArrayList<>(previous.map(Previous::marketEntries).orElse(List.of()));
       marketEntries.addAll(newMarketEntries);

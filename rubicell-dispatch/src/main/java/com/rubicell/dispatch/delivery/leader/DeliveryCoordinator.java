@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import java.util.OptionalLong;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
 import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
@@ -181,6 +182,18 @@ public final class DeliveryCoordinator {
   /** Returns what the gateways report of a region, on the leader. */
   public RegionOutput getRegionOutput(int regionIndex) {
     return leader == null ? RegionOutput.ZERO : leader.getTelemetry(regionIndex).output();
+  }
+
+  /** Returns the metered power of the batteries that follow no setpoint, if any battery reports. */
+  public OptionalLong findReleasedWatts(int regionIndex) {
+    RegionTelemetry telemetry = leader == null ? null : leader.getTelemetry(regionIndex);
+    return telemetry == null || telemetry.reportingBatteryCount() == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(telemetry.meteredWatts() - telemetry.output().deliveredWatts());
+  }
+
+  public int countReportingBatteries(int regionIndex) {
+    return leader == null ? 0 : leader.getTelemetry(regionIndex).reportingBatteryCount();
   }
 
   public ChargeOverrun sumChargeOverrun(int regionIndex) {

@@ -1,6 +1,5 @@
 package com.rubicell.cli;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.model.csv.CsvReader;
@@ -8,6 +7,7 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

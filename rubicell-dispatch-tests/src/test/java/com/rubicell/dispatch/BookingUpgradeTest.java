@@ -1,26 +1,22 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.request.DispatchRequest;
-import com.rubicell.settlement.Ruleset;
 import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.InstructionState;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.Ruleset;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -67,7 +63,8 @@ class BookingUpgradeTest {
     String detail =
         fixture
             .requireRefused(
-                RefusalReason.UNSUPPORTED_BY_RULESET, cluster.createRequest("early", 1_000, "north"))
+                RefusalReason.UNSUPPORTED_BY_RULESET,
+                cluster.createRequest("early", 1_000, "north"))
             .detail();
     assertTrue(detail.contains("ends at 2027-01-01T00:00:30Z"), detail);
     assertEquals(

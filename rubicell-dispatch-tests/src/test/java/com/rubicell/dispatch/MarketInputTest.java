@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Committed;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
@@ -14,6 +13,7 @@ import com.rubicell.dispatch.request.MarketImport.Result;
 import com.rubicell.dispatch.request.MarketImportSession;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -78,8 +78,14 @@ class MarketInputTest {
 
     assertEquals(160, findOfferPrice(period));
     assertEquals(
-        List.of(new MarketImport.Value(0, Result.CHANGED, List.of(150L, 0L), List.of(160L, 0L),
- RegionLadder.fromPrices(new RegionPrices(0, 150, 0)).pairs(), RegionLadder.fromPrices(new RegionPrices(0, 160, 0)).pairs())),
+        List.of(
+            new MarketImport.Value(
+                0,
+                Result.CHANGED,
+                List.of(150L, 0L),
+                List.of(160L, 0L),
+                RegionLadder.fromPrices(new RegionPrices(0, 150, 0)).pairs(),
+                RegionLadder.fromPrices(new RegionPrices(0, 160, 0)).pairs())),
         runSessionCommand(session, 2).orElseThrow().values());
   }
 

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch;
 
-import java.util.function.IntConsumer;
-import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Registry;
@@ -21,6 +19,7 @@ import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.ExclusionById;
@@ -48,6 +47,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -227,7 +227,8 @@ final class CommandProcessor {
         .findDueUpgrade(timeMillis)
         .ifPresent(
             entry ->
-                appendRulesetStep(entry, restatedCount, timeMillis, this::continueUpgrade, _ -> {}));
+                appendRulesetStep(
+                    entry, restatedCount, timeMillis, this::continueUpgrade, _ -> {}));
   }
 
   /** Appends the next restatement that must precede {@code change}, or else {@code change}. */

@@ -1,12 +1,12 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.request.DispatchReply.BatteryError;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
@@ -144,7 +144,7 @@ public final class EntryValidator {
           Fields.requireRange("regionIndex", region.regionIndex(), 0, state.getRegionCount() - 1L);
           for (BidOfferLadders.Pair pair : region.pairs()) {
             requirePrice("offerPrice", pair.offerPrice());
- requirePrice("bidPrice", pair.bidPrice());
+            requirePrice("bidPrice", pair.bidPrice());
           }
         }
       }

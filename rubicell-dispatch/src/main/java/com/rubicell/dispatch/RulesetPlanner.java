@@ -86,7 +86,9 @@ final class RulesetPlanner {
       Ruleset ruleset = timeline.findRuleset(version1Period.getAsLong()).orElseThrow();
       return Optional.of(
           new RulesetEntry(
-              UPGRADE_CALLER, version1Period.getAsLong(), ruleset.withVersion(2).toCanonicalJson()));
+              UPGRADE_CALLER,
+              version1Period.getAsLong(),
+              ruleset.withVersion(2).toCanonicalJson()));
     }
     return findUpgrade(timeline, state.getMarket().getRulesets(), period)
         .map(
@@ -106,7 +108,8 @@ final class RulesetPlanner {
         .findRuleset(period)
         .filter(_ -> defaultAlgorithmVersion == Ruleset.LATEST_ALGORITHM_VERSION)
         .filter(ruleset -> !ruleset.hasBaselineRule())
-        .map(ruleset -> ruleset.upgradeToNewestVersion((int) (state.getPeriodStartMillis(1) / 1000)))
+        .map(
+            ruleset -> ruleset.upgradeToNewestVersion((int) (state.getPeriodStartMillis(1) / 1000)))
         .filter(
             newest ->
                 entries.stream()
@@ -122,7 +125,10 @@ final class RulesetPlanner {
       return Optional.empty();
     }
     Map<Long, RulesetEntry> entryByPeriod = new TreeMap<>();
-    state.getMarket().getRulesets().forEach(entry -> entryByPeriod.put(entry.effectivePeriod(), entry));
+    state
+        .getMarket()
+        .getRulesets()
+        .forEach(entry -> entryByPeriod.put(entry.effectivePeriod(), entry));
     return entryByPeriod.values().stream()
         .filter(
             entry ->

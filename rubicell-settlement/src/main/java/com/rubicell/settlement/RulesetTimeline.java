@@ -1,12 +1,12 @@
 package com.rubicell.settlement;
 
-import java.util.OptionalLong;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**

@@ -115,7 +115,8 @@ final class SimulatedAdministrator {
     int version = 1 + context.getRandom().nextInt(Ruleset.LATEST_ALGORITHM_VERSION);
     publishRuleset(
         context.drawBoolean(0.5)
-            ? new Ruleset.GbBalancing(Math.min(version, Ruleset.GbBalancing.NEWEST_VERSION), 5_000_000, 2)
+            ? new Ruleset.GbBalancing(
+                Math.min(version, Ruleset.GbBalancing.NEWEST_VERSION), 5_000_000, 2)
             : Ruleset.createDefault(version, 1));
   }
 

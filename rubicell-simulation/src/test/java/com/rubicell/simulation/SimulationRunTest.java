@@ -38,8 +38,8 @@ class SimulationRunTest {
             "bundles verified: pay-as-instructed/1",
             "bundles verified: pay-as-instructed/2",
             "bundles verified: pay-as-instructed/3",
-"bundles verified: pay-as-instructed/4",
-"bundles verified: gb-balancing/3")) {
+            "bundles verified: pay-as-instructed/4",
+            "bundles verified: gb-balancing/3")) {
       assertTrue(totals.getCounts().containsKey(name), "no seed exercised " + name);
     }
   }

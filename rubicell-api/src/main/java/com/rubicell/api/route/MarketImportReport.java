@@ -1,11 +1,11 @@
 package com.rubicell.api.route;
 
-import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketImport.Result;
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.settlement.Money;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -26,9 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 
-/**
- * Imports and shows prices and baselines. An invalid file journals nothing.
- */
+/** Imports and shows prices and baselines. An invalid file journals nothing. */
 public final class MarketRoutes {
   /** Leaves room for a download of the whole market as JSON. */
   private static final int MAX_BODY_BYTES = 128 << 20;
@@ -185,7 +183,7 @@ public final class MarketRoutes {
                           "offer_price_per_mwh",
                           MarketImportReport.formatPrice(prices.offerPrice()))
                       .put("bid_price_per_mwh", MarketImportReport.formatPrice(prices.bidPrice()))
- .set("pairs", MarketImportReport.formatPairs(values.pairs())));
+                      .set("pairs", MarketImportReport.formatPairs(values.pairs())));
       values
           .measuredBaseline()
           .ifPresent(

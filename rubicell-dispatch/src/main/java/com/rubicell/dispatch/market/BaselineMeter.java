@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.market;
 
-import java.util.stream.IntStream;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.Rounding;
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Averages each region's output while it follows no instruction, during one leadership. */
 public final class BaselineMeter {
@@ -86,14 +86,15 @@ public final class BaselineMeter {
     return Optional.of(
         new Measurement(
             regionIndex,
-            Rounding.divideAndRound(samples.stream().mapToLong(Sample::watts).sum(), samples.size()),
+            Rounding.divideAndRound(
+                samples.stream().mapToLong(Sample::watts).sum(), samples.size()),
             samples.getFirst().second(),
             samples.getLast().second() + 1));
   }
 
   /**
-   * Returns the measurement for an instruction at {@code timeMillis}: the newer of this leader's and
-   * the last {@code journaled} one. A region that has neither gets its released output of now.
+   * Returns the measurement for an instruction at {@code timeMillis}: the newer of this leader's
+   * and the last {@code journaled} one. A region that has neither gets its released output of now.
    */
   Measurement selectMeasurement(int regionIndex, Optional<Measurement> journaled, long timeMillis) {
     sampleRegion(regionIndex, timeMillis);
@@ -104,7 +105,10 @@ public final class BaselineMeter {
         .orElseGet(
             () ->
                 new Measurement(
-                    regionIndex, source.findReleasedWatts(regionIndex).orElse(0), second, second + 1));
+                    regionIndex,
+                    source.findReleasedWatts(regionIndex).orElse(0),
+                    second,
+                    second + 1));
   }
 
   private void sampleRegion(int regionIndex, long timeMillis) {

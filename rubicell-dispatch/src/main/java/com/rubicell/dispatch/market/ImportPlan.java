@@ -1,11 +1,11 @@
 package com.rubicell.dispatch.market;
 
-import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketImport.Result;
 import com.rubicell.model.dispatch.Baseline;
-import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.SystemPrice;
@@ -42,7 +42,8 @@ public final class ImportPlan {
 
   public static boolean isProposal(DispatchEntry entry) {
     return switch (entry) {
-      case BidOfferPrices _, BidOfferLadders _, Baseline _, SystemPrice _, SystemPriceVersion _ -> true;
+      case BidOfferPrices _, BidOfferLadders _, Baseline _, SystemPrice _, SystemPriceVersion _ ->
+          true;
       default -> false;
     };
   }
@@ -62,7 +63,9 @@ public final class ImportPlan {
       int regionIndex = prices.regionIndex();
       Optional<RegionLadder> previous = ledger.findPrices(regionIndex, period, currentPeriod);
       Optional<Result> refusal =
-          findRefusal(ledger.isFixed(regionIndex, period), ledger.acceptsFirstPrices(regionIndex, period, currentPeriod));
+          findRefusal(
+              ledger.isFixed(regionIndex, period),
+              ledger.acceptsFirstPrices(regionIndex, period, currentPeriod));
       RegionMarket region = ledger.getRegion(regionIndex);
       Optional<RegionLadder> imported = region.findImportedPrices(period);
       boolean isEqual = previous.equals(Optional.of(prices));
@@ -73,11 +76,14 @@ public final class ImportPlan {
         result = isEqual ? Result.UNCHANGED : refusal.orElse(Result.CHANGED);
       }
       boolean needsEntry =
-          addValue(new MarketImport.Value(
-              regionIndex,
-              result,
-              previous.map(ImportPlan::listPrices).orElse(List.of()),
-              listPrices(prices), previous.map(RegionLadder::pairs).orElse(List.of()), prices.pairs()));
+          addValue(
+              new MarketImport.Value(
+                  regionIndex,
+                  result,
+                  previous.map(ImportPlan::listPrices).orElse(List.of()),
+                  listPrices(prices),
+                  previous.map(RegionLadder::pairs).orElse(List.of()),
+                  prices.pairs()));
       if (needsEntry) {
         accepted.add(prices);
       } else if (period >= currentPeriod
@@ -108,7 +114,9 @@ public final class ImportPlan {
               Result result =
                   merged.equals(previous)
                       ? Result.UNCHANGED
-                      : findRefusal(ledger.isBaselineFixed(regionIndex, period), /* ignoresPeriodStart= */ false)
+                      : findRefusal(
+                              ledger.isBaselineFixed(regionIndex, period),
+                              /* ignoresPeriodStart= */ false)
                           .orElse(
                               Set.copyOf(merged).containsAll(previous)
                                   ? Result.ADDED
@@ -136,7 +144,12 @@ public final class ImportPlan {
     } else {
       result = previous.price().isEmpty() ? Result.ADDED : Result.CHANGED;
     }
-    if (addValue(new MarketImport.Value(MarketImport.NO_REGION, result, previous.price().stream().toList(), List.of(proposal.price())))) {
+    if (addValue(
+        new MarketImport.Value(
+            MarketImport.NO_REGION,
+            result,
+            previous.price().stream().toList(),
+            List.of(proposal.price())))) {
       entries.add(proposal);
     }
     if (result != Result.UNUSED_BY_RULESET && createdAtMillis > previous.createdAtMillis()) {
@@ -148,9 +161,7 @@ public final class ImportPlan {
     if (period <= currentPeriod && !ignoresPeriodStart) {
       return Optional.of(Result.PERIOD_HAS_BEGUN);
     }
-    return isFixed
-        ? Optional.of(Result.FIXED_BY_INSTRUCTION)
-        : Optional.empty();
+    return isFixed ? Optional.of(Result.FIXED_BY_INSTRUCTION) : Optional.empty();
   }
 
   /** Returns whether the value needs an entry. */

@@ -1,26 +1,26 @@
 package com.rubicell.dispatch.market;
 
-import java.util.stream.LongStream;
-import java.util.function.LongFunction;
-import com.rubicell.model.dispatch.MeasuredBaseline;
-import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
-import java.util.Map;
-import java.util.TreeMap;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /**
- * Makes sure that every period of an accepted instruction has journaled prices and a baseline, during one
- * leadership. Its ledger includes the entries that are appended but not yet applied.
+ * Makes sure that every period of an accepted instruction has journaled prices and a baseline,
+ * during one leadership. Its ledger includes the entries that are appended but not yet applied.
  */
 public final class MarketLeader {
   private final MarketLedger ledger;
@@ -34,7 +34,7 @@ public final class MarketLeader {
   }
 
   public MarketLeader(MarketLedger appliedLedger, BaselineMeter meter, Appender appender) {
- this.meter = meter;
+    this.meter = meter;
     ledger = appliedLedger.copy();
     this.appender = appender;
   }
@@ -75,7 +75,8 @@ public final class MarketLeader {
   }
 
   /**
-   * Journals and fixes the prices and baselines that {@code decision} needs. Its own entry must follow at once.
+   * Journals and fixes the prices and baselines that {@code decision} needs. Its own entry must
+   * follow at once.
    */
   public void prepareDecision(DispatchEntry decision, long timeMillis) {
     Instruction instruction = MarketLedger.findPricedInstruction(decision).orElse(null);
@@ -87,7 +88,10 @@ public final class MarketLeader {
             period,
             timeMillis);
       }
-      journalMeasurements(ledger.listBaselinePeriods(instruction.getSpan()), _ -> instruction.getRegionIndexes(), timeMillis);
+      journalMeasurements(
+          ledger.listBaselinePeriods(instruction.getSpan()),
+          _ -> instruction.getRegionIndexes(),
+          timeMillis);
       ledger.applyEntry(decision);
     }
   }
@@ -103,7 +107,8 @@ public final class MarketLeader {
       ledger.removePeriodsBefore(currentPeriod);
       journalNewMeasurements(currentPeriod, timeMillis);
       journalMeasurements(
-          LongStream.rangeClosed(currentPeriod + 1, currentPeriod + MarketLedger.BASELINE_PERIOD_COUNT)
+          LongStream.rangeClosed(
+                  currentPeriod + 1, currentPeriod + MarketLedger.BASELINE_PERIOD_COUNT)
               .filter(ledger::hasBaselineRule)
               .toArray(),
           this::listDeferredRegions,
@@ -126,7 +131,9 @@ public final class MarketLeader {
           measurements.add(
               measurementByRegion.computeIfAbsent(
                   regionIndex,
-                  _ -> meter.selectMeasurement(regionIndex, region.findLastMeasurement(), timeMillis)));
+                  _ ->
+                      meter.selectMeasurement(
+                          regionIndex, region.findLastMeasurement(), timeMillis)));
         }
       }
       appendMeasurements(period, measurements, timeMillis);
@@ -180,8 +187,7 @@ public final class MarketLeader {
       findUnjournaledPrices(regionIndex, period, timeMillis).ifPresent(regions::add);
     }
     if (!regions.isEmpty()) {
-      appendEntry(
-          new BidOfferLadders(MarketLedger.LEADER_CALLER, period, regions), timeMillis);
+      appendEntry(new BidOfferLadders(MarketLedger.LEADER_CALLER, period, regions), timeMillis);
     }
   }
 }

@@ -1,15 +1,15 @@
 package com.rubicell.dispatch.market;
 
-import com.rubicell.model.dispatch.BidOfferLadders;
-import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
-import com.rubicell.model.dispatch.CarriedLadders;
-import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
@@ -126,7 +126,10 @@ public final class MarketLedger {
       case MeasuredBaseline baseline ->
           baseline
               .regions()
-              .forEach(region -> getOrAddRegion(region.regionIndex()).addMeasurement(baseline.period(), region));
+              .forEach(
+                  region ->
+                      getOrAddRegion(region.regionIndex())
+                          .addMeasurement(baseline.period(), region));
       case Baseline baseline ->
           groupByRegion(baseline)
               .forEach(
@@ -172,7 +175,9 @@ public final class MarketLedger {
                     period,
                     timeline.findRuleset(period).map(Ruleset::version).orElse(""),
                     findPrices(regionIndex, period, currentPeriod).map(RegionLadder::toPrices),
-                    findPrices(regionIndex, period, currentPeriod).map(RegionLadder::pairs).orElse(List.of()),
+                    findPrices(regionIndex, period, currentPeriod)
+                        .map(RegionLadder::pairs)
+                        .orElse(List.of()),
                     getRegion(regionIndex).getBaseline(period),
                     getRegion(regionIndex).findFixedMeasurement(period),
                     isBaselineFixed(regionIndex, period)
@@ -307,7 +312,9 @@ public final class MarketLedger {
       markCovered(instruction, period);
     }
     for (long period : listBaselinePeriods(instruction.getSpan())) {
-      instruction.regions().forEach(split -> getOrAddRegion(split.regionIndex()).fixBaseline(period));
+      instruction
+          .regions()
+          .forEach(split -> getOrAddRegion(split.regionIndex()).fixBaseline(period));
     }
     long endPeriod = getPeriod(instruction.getEndMillis() - 1);
     if (endPeriod - getPeriod(instruction.startMillis()) >= BASELINE_PERIOD_COUNT
@@ -318,8 +325,7 @@ public final class MarketLedger {
     }
     // Version 1 carries a replaced instruction until its end, so a later gb-balancing/1 would bill
     // it.
-    long lastPeriod =
-        Math.min(endPeriod, timeline.getFirstSpanRulePeriod() - 1);
+    long lastPeriod = Math.min(endPeriod, timeline.getFirstSpanRulePeriod() - 1);
     if (lastPeriod >= getPeriod(instruction.startMillis())) {
       markCovered(instruction, lastPeriod);
     }

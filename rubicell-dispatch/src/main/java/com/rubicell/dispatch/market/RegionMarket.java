@@ -1,11 +1,11 @@
 package com.rubicell.dispatch.market;
 
-import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.protocol.Since;
-import com.rubicell.model.dispatch.Baseline;
-import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -51,10 +51,11 @@ final class RegionMarket {
       List<PeriodPrices> journaledPrices,
       List<PeriodBaseline> baselines,
       List<Long> coveredPeriods,
- @Since(6) List<PeriodMeasurement> fixedMeasurements,
- @Since(6) Optional<Measurement> lastMeasurement,
- @Since(6) long lastDeferredPeriod) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty(), 0);
+      @Since(6) List<PeriodMeasurement> fixedMeasurements,
+      @Since(6) Optional<Measurement> lastMeasurement,
+      @Since(6) long lastDeferredPeriod) {
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty(), 0);
   }
 
   RegionMarket(Snapshot snapshot) {
@@ -62,7 +63,9 @@ final class RegionMarket {
     snapshot.journaledPrices().forEach(item -> journaledPrices.put(item.period(), item.toLadder()));
     snapshot.baselines().forEach(item -> baselines.put(item.period(), item.segments()));
     coveredPeriods.addAll(snapshot.coveredPeriods());
-    snapshot.fixedMeasurements().forEach(item -> fixedMeasurements.put(item.period(), item.measurement()));
+    snapshot
+        .fixedMeasurements()
+        .forEach(item -> fixedMeasurements.put(item.period(), item.measurement()));
     lastMeasurement = snapshot.lastMeasurement();
     lastDeferredPeriod = snapshot.lastDeferredPeriod();
   }
@@ -78,7 +81,8 @@ final class RegionMarket {
         fixedMeasurements.entrySet().stream()
             .map(entry -> new PeriodMeasurement(entry.getKey(), entry.getValue()))
             .toList(),
-        lastMeasurement, lastDeferredPeriod);
+        lastMeasurement,
+        lastDeferredPeriod);
   }
 
   void addPrices(long period, RegionLadder prices, boolean isImported) {
@@ -170,7 +174,10 @@ final class RegionMarket {
 
   private static List<PeriodPrices> listPrices(Map<Long, RegionLadder> pricesByPeriod) {
     return pricesByPeriod.entrySet().stream()
-        .map(entry -> new PeriodPrices(entry.getKey(), entry.getValue().toPrices(), entry.getValue().pairs()))
+        .map(
+            entry ->
+                new PeriodPrices(
+                    entry.getKey(), entry.getValue().toPrices(), entry.getValue().pairs()))
         .toList();
   }
 }

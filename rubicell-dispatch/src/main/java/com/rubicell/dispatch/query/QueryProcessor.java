@@ -189,7 +189,9 @@ public final class QueryProcessor {
               events.events().stream().mapToLong(QueryProcessor::countRows).sum()
                   * PAUSE_NANOS_PER_ROW;
           case MarketValues values ->
-              values.periods().stream().mapToLong(period -> 1L + period.baseline().size() + period.pairs().size()).sum()
+              values.periods().stream()
+                      .mapToLong(period -> 1L + period.baseline().size() + period.pairs().size())
+                      .sum()
                   * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Batteries batteries ->
               batteries.batteries().size() * PAUSE_NANOS_PER_ROW;

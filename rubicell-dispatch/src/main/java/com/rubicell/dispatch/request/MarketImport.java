@@ -33,7 +33,12 @@ public record MarketImport(long index, long period, List<Value> values)
    * @param proposedPrices the offer and bid price, or the system price; empty for a baseline
    */
   public record Value(
-      int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices, @Since(6) List<Pair> previousPairs, @Since(6) List<Pair> proposedPairs) {
+      int regionIndex,
+      Result result,
+      List<Long> previousPrices,
+      List<Long> proposedPrices,
+      @Since(6) List<Pair> previousPairs,
+      @Since(6) List<Pair> proposedPairs) {
     /** Creates a value that is not a ladder. */
     public Value(
         int regionIndex, Result result, List<Long> previousPrices, List<Long> proposedPrices) {

@@ -1,10 +1,10 @@
 package com.rubicell.dispatch.request;
 
-import com.rubicell.model.dispatch.BidOfferLadders.Pair;
-import com.rubicell.protocol.Since;
-import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.protocol.Since;
 import java.util.List;
 import java.util.Optional;
 

@@ -2,7 +2,6 @@ package com.rubicell.dispatch.market;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.stream.LongStream;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.Instruction;
@@ -15,9 +14,12 @@ import com.rubicell.settlement.Ruleset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The baselines that a leader journals under {@code pay-as-instructed/4}, with periods of 100 s. */
+/**
+ * The baselines that a leader journals under {@code pay-as-instructed/4}, with periods of 100 s.
+ */
 class MeasuredBaselineTest {
   private final FixedOutput output = new FixedOutput();
   private final MarketLedger appliedLedger =

@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * The output that the leader measured before regions' instructions began. It is the baseline of the
- * period's seconds that no {@link Baseline} covers. Once an instruction covers the region and period, it no longer replaces an earlier one.
+ * period's seconds that no {@link Baseline} covers. Once an instruction covers the region and
+ * period, it no longer replaces an earlier one.
  */
 @Since(6)
 public record MeasuredBaseline(String caller, long period, List<Measurement> regions)

@@ -1,21 +1,21 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.model.dispatch.BidOfferLadders;
-import com.rubicell.model.dispatch.MeasuredBaseline;
-import com.rubicell.model.dispatch.OfflineBatteries;
-import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -89,7 +89,8 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           hasRegions(
               baseline.regions().stream().mapToInt(MeasuredBaseline.Measurement::regionIndex), 0);
       case OfflineBatteries offline ->
-          Arrays.stream(offline.batteryIndexes()).allMatch(index -> index < state.getBatteryCount());
+          Arrays.stream(offline.batteryIndexes())
+              .allMatch(index -> index < state.getBatteryCount());
       case CarriedLadders carried -> canApplyEntry(carried.ladders(), timeMillis);
       case CarriedPrices carried -> canApplyEntry(carried.prices(), timeMillis);
       case RulesetEntry _, RulesetWithdrawal _ -> leavesValidRulesets(entry);

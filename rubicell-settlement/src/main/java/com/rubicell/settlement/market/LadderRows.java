@@ -31,7 +31,8 @@ final class LadderRows {
     long bandWatts = 0;
     if (row.hasValue(START_LEVEL)) {
       long startWatts = LevelSegment.parseWatts(row, START_LEVEL);
-      long endWatts = row.hasValue(END_LEVEL) ? LevelSegment.parseWatts(row, END_LEVEL) : startWatts;
+      long endWatts =
+          row.hasValue(END_LEVEL) ? LevelSegment.parseWatts(row, END_LEVEL) : startWatts;
       bandWatts = (Math.abs(startWatts) + Math.abs(endWatts)) / 2;
     } else {
       pairIdsWithoutLevel.add(pairId);

@@ -119,7 +119,13 @@ public final class MarketCsv {
     MarketFile.readRows(
         sourceName,
         content,
-        List.of(LevelSegment.UNIT, DATE, PERIOD, LadderRows.PAIR, LadderRows.BID_PRICE, LadderRows.OFFER_PRICE),
+        List.of(
+            LevelSegment.UNIT,
+            DATE,
+            PERIOD,
+            LadderRows.PAIR,
+            LadderRows.BID_PRICE,
+            LadderRows.OFFER_PRICE),
         row ->
             findRegionIndex(row)
                 .ifPresent(

@@ -9,10 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
-import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.LondonCalendar;
@@ -59,7 +59,8 @@ final class MarketCsvTest {
 
   @Test
   void readsEveryPairWithItsBandAndBothPrices() {
-    String header = "nationalGridBmUnit,settlementDate,settlementPeriod,pairId,levelFrom,levelTo,bid,offer\n";
+    String header =
+        "nationalGridBmUnit,settlementDate,settlementPeriod,pairId,levelFrom,levelTo,bid,offer\n";
     String rows =
         """
         B,1970-01-01,2,2,5,5,7,8

@@ -1,6 +1,5 @@
 package com.rubicell.verifier.replay;
 
-import com.rubicell.settlement.period.MarketInputs;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -10,6 +9,7 @@ import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotals;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.period.MarketInputs;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import java.util.OptionalLong;
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
 import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
@@ -21,6 +20,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;

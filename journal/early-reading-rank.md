@@ -21,6 +21,9 @@ an early reading is dropped if its second has any value, and another reading onl
 they are a second set of intervals in memory and in the snapshot, which keeps only each battery's newest interval once it has 524,288 gaps. A set in the
 leader alone was simpler, but a new leader would repeat a batch whose removal from the waiting set was lost, and the simulation could no longer require one value of each rank.
 
+**A wrong guess.** The leader first appended its early batches last, to help a true value under the released algorithms. One of 150 simulated seeds then found an early
+value behind the true one of its second. No amount was wrong, but the rule "an early batch holds only first values" is simpler, so they are appended first.
+
 **Costs.**
 
 - A second with only an early value stays a gap in the shard's intervals, at 6 bytes. A clock that stays ahead makes one gap.

@@ -37,12 +37,12 @@ final class OpenBatches {
 
   /**
    * Removes each batch, and passes its payload and period to {@code consumer}. Early batches come
-   * last, for the algorithms that count the first reading in the journal.
+   * first, because an early reading is accepted only before any other value of its second.
    */
   void drainBatches(ObjLongConsumer<byte[]> consumer) {
-    builderByPeriod.forEach((period, builder) -> consumer.accept(builder.encode(), period));
     earlyBuilderByPeriod.forEach(
         (period, builder) -> consumer.accept(builder.encodeEarly(), period));
+    builderByPeriod.forEach((period, builder) -> consumer.accept(builder.encode(), period));
     builderByPeriod.clear();
     earlyBuilderByPeriod.clear();
     readingCount = 0;

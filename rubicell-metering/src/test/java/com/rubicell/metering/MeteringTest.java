@@ -257,6 +257,19 @@ class MeteringTest {
   }
 
   @Test
+  void appendsBothRanksInTheOrderOfTheirArrival() {
+    fillEarlyReadingSet();
+    var early = new Reading(32, START_SECOND + 3600, 0);
+    var trueValue = new Reading(32, early.second(), 3000);
+    fixture.submitReadings(false, List.of(early));
+    fixture.lastDueSecond = early.second();
+
+    fixture.commitReadings(List.of(trueValue));
+
+    assertEquals(List.of(early, trueValue), fixture.readJournal(0));
+  }
+
+  @Test
   void journalsTheFirstValueOfEachRankAfterACutAndARestart() {
     List<Reading> early = createReadings(0, START_SECOND + 10, 40_000);
     long endSecond = early.getLast().second() + 1;

@@ -128,6 +128,21 @@ and finds no violation. Each mutation has a counterexample:
 Larger bounds did not finish. Two setpoints in flight with 4 entries was stopped after 100 s. One
 setpoint with 4 entries and 7 instants was stopped at 179 million states and 14 GB, without a violation.
 
+## A silent gateway
+
+Every instruction of the 0.9 s before a silent gateway's deregistration waited a whole window, although that gateway's setpoints cannot outlive its
+last grant. At 6,000 instructions a minute that is 90 instructions for each failure.
+
+| Option | Verdict |
+|---|---|
+| Deregister sooner | A pause of the gateway's collector would then cost its batteries' delivery records |
+| Every replica counts from the gateway's last request | A follower hears requests only every 100 ms, and cannot know what the leader granted |
+| The leader counts from the later of its election and the last request (chosen) | Only the instructions of the first window wait, and only for its rest |
+
+The model now has 11,131,208 states without a violation. Three more mutations have counterexamples: ignoring the leader's own grants (28 states),
+ignoring an earlier leader's (10,600), and using the rule after learning an entry of a later term (76,872). In `BarrierTest`, an instruction 100, 200
+and 260 ms into a silence waits at most 153, 53 and 1 ms, where each waited 252. The slowest acknowledgement of a failure does not change.
+
 ## Wrong guesses
 
 - The wait for confirmations was expected to be the barrier's main cost. Without link delay, the median

@@ -41,6 +41,14 @@ byte knownIndex[2] = 1;
 byte instructionTimer[2];
 byte deregistrationTimer[2];
 
+/*
+ * By replica: the time left since its election or its last grant, and whether it has learned only
+ * entries of its own term or earlier ones since its election.
+ */
+byte grantTimer[2];
+bool isOwnTerm[2];
+byte electionIndex = MAX_INDEX;
+
 /* Messages in flight. A report is the highest index that the gateway allows to be acknowledged. */
 byte requestTime = NONE;
 byte grantTime = NONE;
@@ -62,6 +70,9 @@ bool isUnconfirmed;
 
 inline learnNextEntry(replica) {
   knownIndex[replica]++;
+#ifndef MUTATION_DEPOSED_LEADER_COUNTS_FROM_GRANT
+  isOwnTerm[0] = isOwnTerm[0] && knownIndex[0] <= electionIndex;
+#endif
   if
   :: latestInstruction[knownIndex[replica]] == knownIndex[replica] ->
 #ifdef MUTATION_SHORT_TIMEOUT
@@ -94,7 +105,9 @@ end:
       decrement(instructionTimer[0]);
       decrement(instructionTimer[1]);
       decrement(deregistrationTimer[0]);
-      decrement(deregistrationTimer[1])
+      decrement(deregistrationTimer[1]);
+      decrement(grantTimer[0]);
+      decrement(grantTimer[1])
     }
   od
 }
@@ -104,7 +117,16 @@ end:
   do
   :: d_step { hasCommittedInTerm && commitIndex < MAX_INDEX; commitEntry(true) }
   :: d_step { hasCommittedInTerm && commitIndex < MAX_INDEX; commitEntry(false) }
-  :: d_step { leader == 0; leader = 1; hasCommittedInTerm = false }
+  :: d_step {
+      leader == 0;
+      leader = 1;
+      hasCommittedInTerm = false;
+      electionIndex = commitIndex;
+#ifndef MUTATION_IGNORE_EARLIER_LEADERS_GRANTS
+      grantTimer[1] = WINDOW;
+#endif
+      isOwnTerm[1] = true
+    }
   :: d_step { !hasCommittedInTerm && knownIndex[1] == commitIndex; hasCommittedInTerm = true }
   od
 }
@@ -130,11 +152,15 @@ end:
       );
       grantTime = requestTime;
       grantIndex = knownIndex[self];
+#ifndef MUTATION_IGNORE_OWN_GRANTS
+      grantTimer[self] = WINDOW;
+#endif
       requestTime = NONE
     }
   :: d_step { /* Acknowledge. */
       (latestInstruction[knownIndex[self]] > acknowledgedIndex
         && (instructionTimer[self] == 0
+          || (isOwnTerm[self] && grantTimer[self] == 0)
           || reportedIndex >= latestInstruction[knownIndex[self]]
           || (!isRegistered[knownIndex[self]] && deregistrationTimer[self] == 0)));
       acknowledgedIndex = latestInstruction[knownIndex[self]]
@@ -199,6 +225,7 @@ end:
 
 init {
   atomic {
+    isOwnTerm[0] = true;
     run Replica(0);
     run Replica(1)
   }

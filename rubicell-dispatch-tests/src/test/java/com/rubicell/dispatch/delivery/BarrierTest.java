@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.delivery;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -92,6 +94,29 @@ final class BarrierTest {
     cluster.gateways.get(0).environment.resume();
     cluster.runForMillis(300);
     cluster.assertRegionFollows(0, 2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 125, 153", "200, 25, 53", "260, 0, 1"})
+  void leaderWaitsOnlyForTheRestOfASilentGatewaysLastGrant(
+      int silenceMillis, int minWaitMillis, int maxWaitMillis) {
+    cluster.gateways.get(0).environment.pause();
+    cluster.runForMillis(silenceMillis);
+
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+
+    assertTrue(
+        waitMillis >= minWaitMillis && waitMillis <= maxWaitMillis, "waitMillis=" + waitMillis);
+  }
+
+  @Test
+  void newLeaderWaitsForASilentGatewayFromItsElection() {
+    cluster.gateways.get(0).environment.pause();
+    cluster.awaitLeader().environment.pause();
+
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+
+    assertTrue(waitMillis >= 245 && waitMillis <= 253, "waitMillis=" + waitMillis);
   }
 
   @Test

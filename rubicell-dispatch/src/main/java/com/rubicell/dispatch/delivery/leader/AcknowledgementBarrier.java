@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A gateway sends an older setpoint only under a grant that it requested before the instruction
  * committed. So it is enough that every gateway that may hold such a grant has reported, or that
- * all such grants have expired.
+ * all such grants have expired. Only the leader knows when each gateway's last grant expires. Any
+ * other replica assumes a request just before it learned of the commit.
  */
 public final class AcknowledgementBarrier {
   private static final long COMMIT_TIME_RESOLUTION_NANOS = 1_000_000;
@@ -36,6 +37,9 @@ public final class AcknowledgementBarrier {
     private boolean isRegistered;
     private long expiryNanos;
     private @Nullable BarrierReport report;
+
+    /** While this replica leads, every grant of the gateway has expired by this time. */
+    private long lastGrantExpiryNanos;
   }
 
   private static final class Waiter {
@@ -69,6 +73,12 @@ public final class AcknowledgementBarrier {
   /** A snapshot omits deregistered gateways, whose grants may be valid until this time. */
   private long unknownGatewayExpiryNanos;
 
+  /** The term in which this replica leads, or 0. A later term's leader makes grants of its own. */
+  private long leaderTerm;
+
+  private @Nullable Cancellable grantExpiryTimer;
+  private long grantExpiryTimerNanos;
+
   public AcknowledgementBarrier(
       Environment environment, ClusterSettings settings, FeedState state) {
     this.environment = environment;
@@ -93,6 +103,28 @@ public final class AcknowledgementBarrier {
 
   public void registerGateway(GatewayKey key) {
     gateways.computeIfAbsent(key, _ -> new Gateway()).isRegistered = true;
+    recordGrantRequest(key);
+  }
+
+  /**
+   * Must follow the first applied entry of this replica's term. No earlier leader could confirm a
+   * request that was sent after the election.
+   */
+  void startLeading() {
+    leaderTerm = state.getAppliedTerm();
+    gateways.keySet().forEach(this::recordGrantRequest);
+  }
+
+  void stopLeading() {
+    leaderTerm = 0;
+  }
+
+  /** Must precede the grant. */
+  void recordGrantRequest(GatewayKey key) {
+    Gateway gateway = gateways.get(key);
+    if (gateway != null) {
+      gateway.lastGrantExpiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
+    }
   }
 
   /** Stops waiting for a gateway once its last grant has expired. */
@@ -165,15 +197,40 @@ public final class AcknowledgementBarrier {
   }
 
   private boolean isCleared(Waiter waiter) {
+    long nowNanos = environment.getMonotonicNanos();
+    boolean isLeader = leaderTerm != 0 && leaderTerm == state.getAppliedTerm();
     for (Gateway gateway : gateways.values()) {
-      if (gateway.report == null
-          || !gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state)) {
-        waiter.blockingGateway = gateway;
-        return false;
+      if ((isLeader && nowNanos - gateway.lastGrantExpiryNanos >= 0)
+          || (gateway.report != null
+              && gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state))) {
+        continue;
       }
+      waiter.blockingGateway = gateway;
+      if (isLeader) {
+        scheduleCheck(gateway.lastGrantExpiryNanos, nowNanos);
+      }
+      return false;
     }
     waiter.blockingGateway = null;
-    return environment.getMonotonicNanos() - unknownGatewayExpiryNanos >= 0;
+    return nowNanos - unknownGatewayExpiryNanos >= 0;
+  }
+
+  /** Checks every waiter again at {@code dueNanos}, unless an earlier check is scheduled. */
+  private void scheduleCheck(long dueNanos, long nowNanos) {
+    if (grantExpiryTimer != null) {
+      if (dueNanos - grantExpiryTimerNanos >= 0) {
+        return;
+      }
+      grantExpiryTimer.cancel();
+    }
+    grantExpiryTimerNanos = dueNanos;
+    grantExpiryTimer =
+        environment.schedule(
+            dueNanos - nowNanos,
+            () -> {
+              grantExpiryTimer = null;
+              releaseClearedWaiters(_ -> true);
+            });
   }
 
   private void removeExpiredGateways() {

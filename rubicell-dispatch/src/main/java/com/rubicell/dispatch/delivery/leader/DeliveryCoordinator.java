@@ -127,12 +127,14 @@ public final class DeliveryCoordinator {
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }
+    barrier.startLeading();
     announcementSender = new AnnouncementSender(environment, barrier, feedState);
   }
 
   public void onLeadershipLost() {
     if (leader != null) {
       leader.stop();
+      barrier.stopLeading();
       leader = null;
       announcementSender = null;
     }
@@ -247,8 +249,9 @@ public final class DeliveryCoordinator {
   private void handleGrantRequest(NodeId source, GrantRequest request) {
     barrier.handleReport(source, request.barrierReport());
     if (leader != null) {
-      leader.handleGrantRequest(
-          new GatewayKey(source.index(), request.barrierReport().incarnation()), request);
+      var key = new GatewayKey(source.index(), request.barrierReport().incarnation());
+      barrier.recordGrantRequest(key);
+      leader.handleGrantRequest(key, request);
     }
   }
 

@@ -31,8 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Follows the readings of stock MQTT clients through faults. Each battery has its own region. */
 final class MeteringSystemTest {
@@ -190,49 +188,6 @@ final class MeteringSystemTest {
       }
     }
     waitForRegionValue("stranded", startSecond + 20, "/readings_counted", PERIOD_SECONDS);
-  }
-
-  @Test
-  void pahoHubResendsAcrossALostLink() throws Exception {
-    runHub("paho", findPython(), "/test_paho_hub.py", /* options= */ "");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          mqttjs              | {}
-          mqttjs-client-id    | {"clientId":"hub"}
-          mqttjs-reason-codes | {"clientId":"hub","properties":{"requestProblemInformation":true}}
-          """)
-  void mqttJsHubResendsAcrossALostLink(String batteryId, String options) throws Exception {
-    assumeTrue(
-        ExternalPrograms.isInstalled("node")
-            && startProcess("node", "-e", "require('mqtt')").waitFor() == 0,
-        "NODE_PATH lacks MQTT.js");
-    runHub(batteryId, "node", "/test-mqttjs-hub.cjs", options);
-  }
-
-  private void runHub(String batteryId, String interpreter, String scriptResource, String options)
-      throws Exception {
-    String hubId = batteryId + "-hub";
-    importBattery(batteryId, 5000, hubId);
-    long second = Instant.now().getEpochSecond() + 1;
-    Process hub =
-        startProcess(
-            interpreter,
-            Path.of(MeteringSystemTest.class.getResource(scriptResource).toURI()),
-            getGatewayPort(0),
-            issueCredentials(AccessRole.HUB, hubId),
-            batteryId,
-            formatReading(second, 123).replace("{", "{\"battery_id\":\"" + batteryId + "\","),
-            options);
-
-    waitUntil("the hub has its acknowledgement", () -> !hub.isAlive());
-
-    assertEquals(0, hub.exitValue());
-    waitForRegionValue(batteryId, second, "/energy/metered_j", 123);
   }
 
   private void startExampleBattery(String batteryId, int gatewayIndex) throws Exception {

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import groupby, pairwise
 
+from baseline_audit import BaselineAudit
 from bundle import Bundle
 from closing_range import JournaledDigest
 from encoding import JsonObject, check_range, encode_json, format_decimals, get_member, parse_json_object
@@ -76,6 +77,7 @@ class Audit:
         self._tree_sizes_by_seal: dict[int, tuple[int, int]] = {}
         self._connected_seals: set[int] = set()
         self._receipts = receipts
+        self._baselines = BaselineAudit()
         self._roots: dict[int, bytes] = {}
         self._ruleset_changes: dict[int, RulesetChange] = {}
         self._seals: dict[int, Seal] = {}
@@ -100,6 +102,7 @@ class Audit:
         if self._receipts:
             self._receipts.examine_replay(replay)
         self._record_replay(bundle, replay)
+        self._baselines.add_replay(bundle, replay)
         return replay.revision
 
     def _take_last_replay(self) -> Replay | None:
@@ -246,6 +249,7 @@ class Audit:
             "unexamined_seals": _list_gaps({*self._seals, max(last_seal, checkpoint_seal) + 1}),
             "periods_awaiting_revision": [format_decimals(first=item, last=item) for item in periods_awaiting_revision],
             "periods_with_changed_ruleset": [format_decimals(first=item.period, last=item.period) for item in changes],
+            **self._baselines.create_members(),
             "invoice": compute_invoice(
                 (item.settlement_date, item.revisions, checkpoint_seal if period in invoiced_periods else 0)
                 for period, item in self._periods.items()

@@ -174,6 +174,13 @@ def print_report(report: JsonObject, bundle_count: int, has_checkpoint: bool) ->
     ):
         if report[name]:
             print(f"{label}: {format_ranges(report[name])}.")
+    if periods := sorted({int(claim["period"]) for claim in report["unchecked_baselines"]}):
+        print(f"Periods with a measured baseline whose readings are in no bundle: {', '.join(map(str, periods))}.")
+    for claim in report["mismatched_baselines"]:
+        print(
+            "Baseline mismatch: the baseline of {power_w} W for region {region_id} in period {period} is not its output"
+            " without instructions in the Unix seconds {start_s} to {last_s}.".format(last_s=int(claim["end_s"]) - 1, **claim)
+        )
     if "receipts" in report:
         print_receipts(report["receipts"])
     if not report["failures"]:

@@ -174,6 +174,7 @@ type SettledRegion = {
   readings_expected: string;
   energy: Energy;
   net_pence: string;
+  assessment?: Assessment;
 } & ({ pay_as_instructed: PayAsInstructedResult } | { gb_balancing: GbBalancingResult });
 
 interface PayAsInstructedResult {
@@ -185,11 +186,19 @@ interface PayAsInstructedResult {
   non_delivery_charge_pence: string;
 }
 
-type GbBalancingResult = Record<
-  | `${"offer" | "bid"}_${"price" | "j" | "pence"}`
-  | `non_delivered_${"offer" | "bid"}_j`
-  | "non_delivery_pence"
-  | "imbalance_j"
-  | "imbalance_pence",
+type Assessment = Record<"instructed_j" | "delivered_j" | "readings_missing", string> &
+  Record<
+    "seconds_with_imported_baseline" | "seconds_without_baseline" | "offline_batteries",
+    number
+  > & { measured_baseline?: Record<"power_w" | "start_s", string> };
+
+type GbVolumes = Record<`${"offer" | "bid"}_${"price" | "j" | "pence"}`, string> & {
+  pair_id?: number;
+};
+
+type GbBalancingResult = GbVolumes & GbCharges & { pairs?: GbPair[] };
+type GbPair = GbVolumes & { non_delivered_j: string };
+type GbCharges = Record<
+  `non_delivered_${"offer" | "bid"}_j` | "non_delivery_pence" | "imbalance_j" | "imbalance_pence",
   string
 >;

@@ -8,7 +8,8 @@ record Alarm(Kind kind, String message) {
     DIFFERENCE,
     FORK,
     RECEIPT,
-    OVERDUE;
+    OVERDUE,
+    BASELINE;
 
     String getLabel() {
       return name().toLowerCase(Locale.ROOT);

@@ -5,15 +5,18 @@ import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
+import com.rubicell.verifier.BaselineAudit;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import com.rubicell.verifier.replay.SealedRanges;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -56,13 +59,16 @@ final class AuditHistory {
       int periodSeconds,
       Map<Long, Period> periods,
       Map<Long, String> sealHashes,
-      List<ExpectedRevision> expectedRevisions) {
-    static final Snapshot EMPTY = new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of());
+      List<ExpectedRevision> expectedRevisions,
+      List<BaselineAudit.Claim> mismatchedBaselines) {
+    static final Snapshot EMPTY =
+        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of());
   }
 
   private final NavigableMap<Long, Period> periods;
   private final Map<Long, String> sealHashes;
   private final List<ExpectedRevision> expectedRevisions;
+  private final Set<BaselineAudit.Claim> mismatchedBaselines;
   private int periodSeconds;
 
   AuditHistory(Snapshot snapshot) {
@@ -70,10 +76,22 @@ final class AuditHistory {
     periods = new TreeMap<>(snapshot.periods());
     sealHashes = new TreeMap<>(snapshot.sealHashes());
     expectedRevisions = new ArrayList<>(snapshot.expectedRevisions());
+    mismatchedBaselines = new LinkedHashSet<>(snapshot.mismatchedBaselines());
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(FORMAT_VERSION, periodSeconds, periods, sealHashes, expectedRevisions);
+    return new Snapshot(
+        FORMAT_VERSION,
+        periodSeconds,
+        periods,
+        sealHashes,
+        expectedRevisions,
+        List.copyOf(mismatchedBaselines));
+  }
+
+  /** Returns the modifiable set of the measured baselines that the readings contradict. */
+  Set<BaselineAudit.Claim> getMismatchedBaselines() {
+    return mismatchedBaselines;
   }
 
   /** Returns the verified periods, which are consecutive. */

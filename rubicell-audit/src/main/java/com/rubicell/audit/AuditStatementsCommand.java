@@ -77,6 +77,13 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
   private List<Long> acceptedEntries = new ArrayList<>();
 
   @Option(
+      names = "--accept-baseline",
+      paramLabel = "PERIOD",
+      split = ",",
+      description = "Period indexes whose measured baselines raise no alarm.")
+  private List<Long> acceptedBaselinePeriods = new ArrayList<>();
+
+  @Option(
       names = "--overdue-s",
       paramLabel = "SECONDS",
       description =
@@ -113,6 +120,7 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
           rulesetDigests.stream().map(Digest::parseHex).toList(),
           receiptsFiles,
           Set.copyOf(acceptedEntries),
+          Set.copyOf(acceptedBaselinePeriods),
           from,
           overdueSeconds);
     } catch (IllegalArgumentException e) {

@@ -11,9 +11,11 @@ import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.BaselineAudit;
 import com.rubicell.verifier.BundleVerifier;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.command.Verification;
+import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.ReplayedBundle;
 import com.rubicell.verifier.trust.ReceiptAudit;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -44,12 +46,14 @@ final class Auditor {
    *
    * @param from the first period of a new audit, in any form that the API accepts
    * @param acceptedEntries the indexes of entries that need no receipt
+   * @param acceptedBaselinePeriods the periods whose measured baselines raise no alarm
    */
   record Settings(
       Path trustFile,
       List<Digest> pinnedRulesets,
       List<Path> receiptsFiles,
       Set<Long> acceptedEntries,
+      Set<Long> acceptedBaselinePeriods,
       String from,
       int overdueSeconds) {}
 
@@ -61,6 +65,7 @@ final class Auditor {
   private final PrintWriter output;
   private final AuditHistory history;
   private final NavigableMap<Long, AuditHistory.Period> periods;
+  private final BaselineAudit baselineAudit = new BaselineAudit();
   private final Instant startTime = Instant.now();
 
   private List<Alarm> listingAlarms = List.of();
@@ -137,6 +142,9 @@ final class Auditor {
     bundleFailure.ifPresent(alarms::add);
     alarms.addAll(history.listUnpinnedRulesets(settings.pinnedRulesets()));
     periods.forEach((period, verified) -> addReceiptAlarms(period, verified.receipts(), alarms));
+    history.getMismatchedBaselines().stream()
+        .filter(claim -> !settings.acceptedBaselinePeriods().contains(claim.period()))
+        .forEach(claim -> alarms.add(new Alarm(Kind.BASELINE, claim.describeMismatch())));
     long cutoffSecond = now.getEpochSecond() - settings.overdueSeconds();
     if (!hasFailedBundle()) {
       alarms.addAll(history.listOverdueStatements(cutoffSecond));
@@ -225,7 +233,7 @@ final class Auditor {
       client.exportConsistencyProof(bundleDirectory, stored.get());
     }
     try {
-      long treeSize = verifyBundle(bundleDirectory, listed, storedText, evidence);
+      long treeSize = verifyBundle(client, bundleDirectory, listed, storedText, evidence);
       if (treeSize > stored.map(Checkpoint::treeSize).orElse(0L)) {
         directory.copyCheckpoint(bundleDirectory);
       }
@@ -241,10 +249,12 @@ final class Auditor {
 
   /** Adds the bundle to the history, and returns the tree size of its checkpoint. */
   private long verifyBundle(
+      StatementClient client,
       Path bundleDirectory,
       StatementSummary listed,
       Optional<String> storedCheckpoint,
-      Evidence evidence) {
+      Evidence evidence)
+      throws IOException {
     long afterIndex =
         TrustInputs.parseFile(
                 bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse)
@@ -264,7 +274,8 @@ final class Auditor {
             () -> trustVerifier,
             settings.pinnedRulesets(),
             Verification.getDefaultThreadCount(),
-            new BundleVerifier.Coverage(false, checksReceipts));
+            new BundleVerifier.Coverage(false, checksReceipts),
+            baselineAudit);
     ReplayedBundle bundle = verifier.verifyBundle(bundleDirectory);
     Statement statement = bundle.statement();
     if (statement.period() != listed.period() || statement.revision() != listed.revision()) {
@@ -297,9 +308,43 @@ final class Auditor {
     if (verified != null) {
       check = checksReceipts ? verified.receipts().mergeComparison(check) : verified.receipts();
     }
+    List<BaselineAudit.Claim> mismatchedBaselines = checkBaselines(client, statement);
     history.addBundle(bundle, check);
+    history.getMismatchedBaselines().addAll(mismatchedBaselines);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
+  }
+
+  /** Downloads again each verified period whose readings a measured baseline needs. */
+  private List<BaselineAudit.Claim> checkBaselines(StatementClient client, Statement statement)
+      throws IOException {
+    List<BaselineAudit.Claim> claims = baselineAudit.addClaims(statement);
+    for (long period : baselineAudit.listMissingPeriods(claims)) {
+      AuditHistory.Period verified = periods.get(period);
+      if (verified != null) {
+        Path bundleDirectory = directory.getBundleDirectory(period + "-r0");
+        client.exportBundle(period, 0, bundleDirectory);
+        var replay = new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount());
+        ReplayedBundle bundle = replay.replayStatement();
+        if (!bundle
+            .claims()
+            .getLast()
+            .statementDigest()
+            .toHex()
+            .equals(verified.digests().getFirst())) {
+          throw new VerificationException(
+              Statement.FILE_NAME,
+              "forked history: revision 0 of period " + period + " has changed");
+        }
+        baselineAudit.examineBundle(replay, bundle);
+      }
+    }
+    return claims.stream()
+        .filter(
+            claim ->
+                baselineAudit.judgeClaim(claim, statement.periodSeconds())
+                    == BaselineAudit.Verdict.MISMATCH)
+        .toList();
   }
 
   private void saveHistory() throws IOException {

@@ -56,6 +56,9 @@ final class StateDirectory implements AutoCloseable {
           object.put("ruleset_digest", "");
         }
       }
+      if (document instanceof ObjectNode object && !object.has("mismatched_baselines")) {
+        object.putArray("mismatched_baselines");
+      }
       var snapshot =
           StatementJson.decodeValue(
               StatementJson.encodeValue(document), AuditHistory.Snapshot.class);

@@ -46,6 +46,7 @@ class AuditStatementsCommandTest {
                   1800,
                   Map.of(period, verified),
                   Map.of(),
+                  List.of(),
                   List.of())));
     }
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -274,6 +274,7 @@ final class ConsoleSettlementTest {
     browser.clickText("drill-down", "north");
     browser.waitForText(
         "#drill-down tbody", "Imbalance, at the system price £70.50[\\s\\S]*instruction-\\d");
+    browser.waitForText("#drill-down", "Baseline: .* measured at [\\s\\S]*Offer, pair 1");
     browser.saveScreenshot("gb-balancing");
     browser.clickText("drill-down", "instruction-");
     browser.waitForText("#drill-down tbody", "(first|second) north");

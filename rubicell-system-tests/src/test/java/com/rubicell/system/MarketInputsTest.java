@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.security.AccessRole;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
@@ -170,8 +172,16 @@ class MarketInputsTest {
     waitForStatement(getCurrentPeriod() + 1, _ -> true);
     Path bundle = fixture.exportBundles("--period", defaultRulesetPeriod);
     try (Stream<Path> files = Files.walk(bundle)) {
-      assertEquals(
-          List.of(), files.filter(file -> file.toString().contains("journal-0-period-")).toList());
+      for (Path file : files.filter(path -> path.endsWith("journal-0.headers")).toList()) {
+        byte[] headers = Files.readAllBytes(file);
+        for (int offset = 0; offset < headers.length; offset += EntryHeader.BYTES) {
+          EntryHeader header = EntryHeader.decode(headers, offset);
+          assertFalse(
+              header.period() == defaultRulesetPeriod
+                  && DispatchEntryType.SYSTEM_PRICE.matchesHeaderType(header.type()),
+              header::toString);
+        }
+      }
     }
   }
 

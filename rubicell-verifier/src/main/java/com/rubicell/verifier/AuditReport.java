@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param periodsAwaitingRevision periods with sealed inputs whose revision is not yet due
  * @param periodsWithChangedRuleset periods whose ruleset changed after an instruction for them was
  *     accepted
+ * @param mismatchedBaselines measured baselines that the readings contradict
+ * @param uncheckedBaselines measured baselines whose readings are in no bundle
  * @param receipts null if none were compared
  */
 public record AuditReport(
@@ -29,6 +31,8 @@ public record AuditReport(
     List<Range> unexaminedSeals,
     List<Range> periodsAwaitingRevision,
     List<Range> periodsWithChangedRuleset,
+    List<BaselineAudit.Claim> mismatchedBaselines,
+    List<BaselineAudit.Claim> uncheckedBaselines,
     ReceiptAudit.@Nullable Result receipts,
     Invoice invoice) {
 
@@ -57,7 +61,7 @@ public record AuditReport(
     }
 
     /** Lists the longest ranges of consecutive {@code numbers}. */
-    static List<Range> listRuns(SortedSet<Long> numbers) {
+    public static List<Range> listRuns(SortedSet<Long> numbers) {
       var runs = new ArrayList<Range>();
       for (long number : numbers) {
         boolean continuesRun = !runs.isEmpty() && runs.getLast().last == number - 1;

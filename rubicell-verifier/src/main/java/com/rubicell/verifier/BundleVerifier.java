@@ -58,6 +58,14 @@ public final class BundleVerifier {
   private final NavigableMap<Long, RulesetChange> rulesetChangeByPeriod = new TreeMap<>();
   private final RegistryCache registryCache = new RegistryCache();
   private final RevisionCache revisionCache = new RevisionCache();
+  private final BaselineAudit baselineAudit;
+  private final NavigableMap<Long, List<BaselineAudit.Claim>> baselineClaimsByPeriod =
+      new TreeMap<>();
+  private final Map<Long, Path> directoryByPeriod = new HashMap<>();
+
+  /** A baseline is usually measured in the previous period, which then needs no second replay. */
+  private Runnable previousBundleExaminer = () -> {};
+
   private int periodSeconds;
   private final Coverage coverage;
   private final NavigableSet<Long> periodsWithRevisionZero = new TreeSet<>();
@@ -105,6 +113,17 @@ public final class BundleVerifier {
       List<Digest> pinnedRulesets,
       int threadCount,
       Coverage coverage) {
+    this(trustVerifierSupplier, pinnedRulesets, threadCount, coverage, new BaselineAudit());
+  }
+
+  /** {@code baselineAudit} keeps its evidence for the caller's other verifiers. */
+  public BundleVerifier(
+      Supplier<TrustVerifier> trustVerifierSupplier,
+      List<Digest> pinnedRulesets,
+      int threadCount,
+      Coverage coverage,
+      BaselineAudit baselineAudit) {
+    this.baselineAudit = baselineAudit;
     this.coverage = coverage;
     this.trustVerifierSupplier = trustVerifierSupplier;
     this.pinnedRulesets = List.copyOf(pinnedRulesets);
@@ -151,6 +170,11 @@ public final class BundleVerifier {
     bundle.seals().forEach(this::recordSeal);
     journaledDigests.addAll(bundle.journaledDigests());
     bundle.rulesetChange().ifPresent(change -> rulesetChangeByPeriod.put(change.period(), change));
+    baselineClaimsByPeriod.put(statement.period(), baselineAudit.addClaims(statement));
+    directoryByPeriod.put(statement.period(), directory);
+    previousBundleExaminer.run();
+    previousBundleExaminer = () -> baselineAudit.examineBundle(replay, bundle);
+    previousBundleExaminer.run();
     periodSeconds = statement.periodSeconds();
     if (statement.revision() == 0) {
       periodsWithRevisionZero.add(statement.period());
@@ -224,6 +248,15 @@ public final class BundleVerifier {
       }
     }
 
+    List<BaselineAudit.Claim> claims =
+        baselineClaimsByPeriod.values().stream().flatMap(List::stream).toList();
+    for (long period : baselineAudit.listMissingPeriods(claims)) {
+      if (directoryByPeriod.containsKey(period)) {
+        var replay = new BundleReplay(directoryByPeriod.get(period), threadCount, registryCache);
+        baselineAudit.examineBundle(replay, replay.replayStatement());
+      }
+    }
+
     long checkpointSeal =
         trustVerifier.getStoredCheckpoint().map(Checkpoint::sealNumber).orElse(0L);
     return new AuditReport(
@@ -234,6 +267,8 @@ public final class BundleVerifier {
         listUnexaminedSeals(checkpointSeal),
         periodsAwaitingRevision.stream().map(period -> new Range(period, period)).toList(),
         rulesetChangeByPeriod.keySet().stream().map(period -> new Range(period, period)).toList(),
+        selectClaims(claims, BaselineAudit.Verdict.MISMATCH),
+        selectClaims(claims, BaselineAudit.Verdict.UNCHECKED),
         receipts,
         Invoice.sumPeriods(
             latestByPeriod.entrySet().stream()
@@ -244,6 +279,13 @@ public final class BundleVerifier {
                             .compareWithSeal(
                                 isInvoicedPeriod.test(entry.getKey()) ? checkpointSeal : 0))
                 .toList()));
+  }
+
+  private List<BaselineAudit.Claim> selectClaims(
+      List<BaselineAudit.Claim> claims, BaselineAudit.Verdict verdict) {
+    return claims.stream()
+        .filter(claim -> baselineAudit.judgeClaim(claim, periodSeconds) == verdict)
+        .toList();
   }
 
   /** Includes the predecessor of each bundle's first seal. */

@@ -2,6 +2,8 @@ package com.rubicell.vectors;
 
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import java.util.ArrayList;
@@ -75,6 +77,14 @@ public final class SyntheticFleet {
 
   /** Journals the period's instructions, and returns its readings for the caller to journal. */
   public List<Batch> simulatePeriod(long period) {
+    long startSecond = period * periodSeconds;
+    journals.appendEntry(
+        new MeasuredBaseline(
+            SyntheticJournals.CALLER,
+            period,
+            IntStream.range(0, REGION_COUNT)
+                .mapToObj(region -> new Measurement(region, 0, startSecond - 12, startSecond - 2))
+                .toList()));
     Level[][] levelsBySecond = writeInstructions(period);
     int batchCount = Math.ceilDiv(periodSeconds * 1000, BATCH_MILLIS) * shardCount;
     long[] seeds = random.longs(batchCount).toArray();

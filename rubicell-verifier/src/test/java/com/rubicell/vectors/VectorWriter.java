@@ -16,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2]|gb-balancing[-2]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-]SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -41,6 +41,11 @@ public final class VectorWriter {
       case "gb-balancing-2" ->
           WorkedExamples.writeBookings(
               new Ruleset.GbBalancing(2, 10_000_000, 30), settler::appendEntry);
+      case "pay-as-instructed-4" ->
+          WorkedExamples.writeHomes(Ruleset.createDefault(4, 60), settler::appendEntry);
+      case "gb-balancing-3" ->
+          WorkedExamples.writeHomes(
+              new Ruleset.GbBalancing(3, 10_000_000, 30), settler::appendEntry);
       case String _ when name.matches("peak-\\d+-\\d+") -> {
         String[] parts = name.split("-", -1);
         PeakJournals.writeJournals(

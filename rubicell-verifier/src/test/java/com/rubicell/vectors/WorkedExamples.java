@@ -4,8 +4,10 @@ import static com.rubicell.vectors.SyntheticJournals.CALLER;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
@@ -108,6 +110,36 @@ public final class WorkedExamples {
       timely.addReading(0, 100 + second, 1_000_000, firstIndex);
       timely.addReading(0, 200 + second, 1_000_000, firstIndex);
       late.addReading(0, 600 + second, second < 90 ? 1_000_000 : 1_100_001, secondIndex);
+    }
+    sealTwoRevisions(journals, timely, late);
+  }
+
+  /** Writes the example of the baseline rule. */
+  public static void writeHomes(Ruleset ruleset, Consumer<Entry> consumer) {
+    SyntheticJournals journals = startJournals(ruleset, consumer);
+    long startSecond = START_MILLIS / 1000;
+    journals.enrolBatteries("north", 0, 9, startSecond);
+    List<BidOfferLadders.Pair> pairs =
+        List.of(
+            new BidOfferLadders.Pair(-1, 50_000, 9_000_000, 8_000_000),
+            new BidOfferLadders.Pair(1, 20_000, 12_000_000, 11_000_000),
+            new BidOfferLadders.Pair(2, 20_000, 30_000_000, 25_000_000));
+    journals.appendEntry(
+        new BidOfferLadders(CALLER, PERIOD, List.of(new BidOfferLadders.RegionLadder(0, pairs))));
+    journals.advanceTime(START_MILLIS);
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER,
+            PERIOD,
+            List.of(
+                new MeasuredBaseline.Measurement(0, 10_000, startSecond - 12, startSecond - 2))));
+    long index = journals.appendConstantInstruction("A", 0, 40_000, 600, 16_000_000);
+    var timely = new ReadingBatchBuilder();
+    var late = new ReadingBatchBuilder();
+    for (int battery = 0; battery < 10; battery++) {
+      for (int second = 0; second < 600; second++) {
+        (battery < 9 ? timely : late).addReading(battery, second, 4000, index);
+      }
     }
     sealTwoRevisions(journals, timely, late);
   }

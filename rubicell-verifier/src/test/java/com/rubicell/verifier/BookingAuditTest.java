@@ -96,7 +96,7 @@ class BookingAuditTest {
 
   @Test
   void aBundleAloneExposesASwitchFromTheDefaultAlgorithm() throws IOException {
-    startJournals(Ruleset.createDefault(60));
+    startJournals(Ruleset.createDefault(3, 60));
     appendBooking();
     journals.appendRuleset(BOOKED_PERIOD, GB_BALANCING);
 
@@ -122,7 +122,7 @@ class BookingAuditTest {
 
   @Test
   void exposesAWithdrawalThatErasesACancelledBooking() throws IOException {
-    startJournals(Ruleset.createDefault(60));
+    startJournals(Ruleset.createDefault(3, 60));
     journals.appendRuleset(BOOKED_PERIOD, GB_BALANCING);
     journals.appendCancellation("booking", appendBooking());
     journals.appendEntry(new RulesetWithdrawal(CALLER, BOOKED_PERIOD));
@@ -132,9 +132,9 @@ class BookingAuditTest {
 
   @Test
   void listsAChangeOfParameters() throws IOException {
-    startJournals(Ruleset.createDefault(60));
+    startJournals(Ruleset.createDefault(3, 60));
     appendBooking();
-    journals.appendRuleset(BOOKED_PERIOD, Ruleset.createDefault(30));
+    journals.appendRuleset(BOOKED_PERIOD, Ruleset.createDefault(3, 30));
 
     assertResult(
         0, "ruleset changed after an instruction was accepted: " + BOOKED_PERIOD, writeBundle());
@@ -142,7 +142,7 @@ class BookingAuditTest {
 
   @Test
   void acceptsASwitchBeforeTheBooking() throws IOException {
-    startJournals(Ruleset.createDefault(60));
+    startJournals(Ruleset.createDefault(3, 60));
     journals.appendCancellation("booking", appendBooking());
     journals.appendRuleset(BOOKED_PERIOD, GB_BALANCING);
     appendBooking();

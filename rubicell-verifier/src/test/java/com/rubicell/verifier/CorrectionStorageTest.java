@@ -48,7 +48,7 @@ class CorrectionStorageTest {
     journals =
         new SyntheticJournals(
             new Genesis(BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, 1),
-            Ruleset.createDefault(PERIOD_SECONDS),
+            Ruleset.createDefault(3, PERIOD_SECONDS),
             settler::appendEntry);
     journals.enrolBatteries("north", 0, BATTERY_COUNT, 0);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD));

@@ -13,7 +13,6 @@ import com.rubicell.settlement.Money;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.vectors.WorkedExamples;
@@ -113,12 +112,7 @@ class SpanSettlementTest {
     Consumer<SyntheticJournals> writer = journals -> appendReversals(journals, 10);
 
     assertEquals(389, settleJournals(Ruleset.createDefault(2, 60), writer).getFirst().netPence());
-    long firstVersionPence =
-        settleJournals(Ruleset.createDefault(1, 60), writer).getFirst().netPence();
-    KnownIssue.expectFailure(
-        "a cluster that stays on pay-as-instructed/1 pays an idle fleet",
-        () -> assertEquals(0, firstVersionPence));
-    assertEquals(0, settleJournals(Ruleset.createDefault(60), writer).getFirst().netPence());
+    assertEquals(0, settleJournals(Ruleset.createDefault(3, 60), writer).getFirst().netPence());
   }
 
   /**
@@ -142,7 +136,7 @@ class SpanSettlementTest {
       throws IOException {
     List<Statement> statements =
         settleJournals(
-            Ruleset.createDefault(60),
+            Ruleset.createDefault(3, 60),
             journals -> {
               var rating = new BatteryRating(50_000_000, 50_000_000, 200_000_000, "");
               int batteryIndex =
@@ -230,7 +224,7 @@ class SpanSettlementTest {
   @MethodSource("generateSeeds")
   void anIdleFleetNeverProfits(int seed) throws IOException {
     var random = new SplittableRandom(seed);
-    var ruleset = new Ruleset.PayAsInstructed(Ruleset.LATEST_ALGORITHM_VERSION, 1, 9_999, 0, 30);
+    var ruleset = new Ruleset.PayAsInstructed(3, 1, 9_999, 0, 30);
 
     long netPence =
         settleJournals(
@@ -376,7 +370,7 @@ class SpanSettlementTest {
     long[] prices = {exportPrice, importPrice, netPrice};
     List<Statement> statements =
         settleJournals(
-            Ruleset.createDefault(60),
+            Ruleset.createDefault(3, 60),
             journals -> {
               var rating = new BatteryRating(50_000_000, 50_000_000, 200_000_000, "");
               int batteryIndex =

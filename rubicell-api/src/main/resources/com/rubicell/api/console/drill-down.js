@@ -3,7 +3,15 @@
 import { describeError } from "./api.js";
 import { createCsvColumns, downloadCsv, fetchLines, parseCsv } from "./csv.js";
 import { createElement, createLinkButton, createSpan, getElement } from "./dom.js";
-import { formatCompleteness, formatEnergy, formatMoney, formatPrice } from "./format.js";
+import {
+  formatCompleteness,
+  formatCount,
+  formatDateTime,
+  formatEnergy,
+  formatMoney,
+  formatPower,
+  formatPrice,
+} from "./format.js";
 import { getIntegerParameter, getParameter, replaceParameters, setParameters } from "./route.js";
 import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
 
@@ -21,6 +29,7 @@ import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
  * @typedef {object} Line
  * @property {keyof typeof LINE_LABELS} kind
  * @property {string} [instructionId]
+ * @property {number} [pairId]
  * @property {string} [price]
  * @property {bigint | string} [volumeJoules]
  * @property {bigint | string} [deliveredJoules]
@@ -72,7 +81,7 @@ const LINE_CSV = {
   header: ["line", "instruction_id", "price_per_mwh", "volume_j", "delivered_j", "amount_pence"],
   formatRow: (line) =>
     [
-      line.kind,
+      line.pairId ? `${line.kind}_of_pair_${line.pairId}` : line.kind,
       line.instructionId,
       line.price && Number(`${line.price}E-5`).toFixed(5),
       line.volumeJoules,
@@ -189,6 +198,10 @@ export async function showDrillDown(statement, path) {
       throw new RangeError(`this revision has no region ${ids[0]}`);
     } else if (path.length === 1) {
       actions.prepend(createLink("batteries", "Batteries"));
+      if (region.assessment) {
+        const description = describeAssessment(region.assessment);
+        tableContainer.before(createElement("p", { className: "muted" }, description));
+      }
       const lines = listLines(region, statement.system_price);
       showTable(lines, createLineColumns(createLink), LINE_CSV);
       if ("gb_balancing" in region) {
@@ -258,15 +271,58 @@ function createLineColumns(createLink) {
   return [
     createTextColumn(
       "Line",
-      (line) => line.instructionId ?? LINE_LABELS[line.kind],
+      (line) => line.instructionId ?? formatLineLabel(line),
       (line) =>
-        line.instructionId ? createLink("instruction", line.instructionId) : LINE_LABELS[line.kind],
+        line.instructionId ? createLink("instruction", line.instructionId) : formatLineLabel(line),
     ),
     createNumberColumn("Price per MWh", (line) => line.price, formatPrice),
     createNumberColumn("Volume", (line) => line.volumeJoules, formatEnergy),
     createNumberColumn("Delivered", (line) => line.deliveredJoules, formatEnergy),
     createNumberColumn("Amount", (line) => line.pence, formatMoney),
   ];
+}
+
+/** @param {Line} line */
+function formatLineLabel({ kind, pairId }) {
+  return LINE_LABELS[kind] + (pairId ? `, pair ${pairId}` : "");
+}
+
+/** Says what a region's lines were measured against. @param {Assessment} assessment */
+function describeAssessment(assessment) {
+  const measured = assessment.measured_baseline;
+  const origins = [
+    assessment.seconds_with_imported_baseline > 0 &&
+      `imported for ${assessment.seconds_with_imported_baseline} s`,
+    measured &&
+      `${formatPower(Number(measured.power_w))} measured at ` +
+        formatDateTime(Number(measured.start_s) * 1000),
+    assessment.seconds_without_baseline > 0 &&
+      `none for ${assessment.seconds_without_baseline} instructed s, which earn nothing`,
+  ].filter(Boolean);
+  const missingCount = Number(assessment.readings_missing);
+  return [
+    `Baseline: ${origins.join("; ") || "none needed"}.`,
+    `Beyond it, ${formatEnergy(assessment.instructed_j)} was instructed and at least`,
+    `${formatEnergy(assessment.delivered_j)} delivered.`,
+    missingCount > 0 &&
+      `Missing readings, each at its least favourable value: ${formatCount(missingCount)}.`,
+    assessment.offline_batteries > 0 &&
+      `Batteries that were already offline: ${formatCount(assessment.offline_batteries)}.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+/** @param {GbVolumes} volumes @param {bigint[]} nonDelivered of the offer and the bid @returns {Line[]} */
+function listVolumeLines(volumes, nonDelivered) {
+  return /** @type {const} */ (["offer", "bid"]).map((kind, index) => ({
+    kind,
+    pairId: volumes.pair_id,
+    price: volumes[`${kind}_price`],
+    volumeJoules: volumes[`${kind}_j`],
+    deliveredJoules: BigInt(volumes[`${kind}_j`]) - nonDelivered[index],
+    pence: volumes[`${kind}_pence`],
+  }));
 }
 
 /**
@@ -298,20 +354,10 @@ function listLines(region, systemPrice) {
   const nonDeliveredOffer = BigInt(result.non_delivered_offer_j);
   const nonDeliveredBid = BigInt(result.non_delivered_bid_j);
   return [
-    {
-      kind: "offer",
-      price: result.offer_price,
-      volumeJoules: result.offer_j,
-      deliveredJoules: BigInt(result.offer_j) - nonDeliveredOffer,
-      pence: result.offer_pence,
-    },
-    {
-      kind: "bid",
-      price: result.bid_price,
-      volumeJoules: result.bid_j,
-      deliveredJoules: BigInt(result.bid_j) - nonDeliveredBid,
-      pence: result.bid_pence,
-    },
+    ...(result.pairs?.flatMap((pair) => {
+      const joules = BigInt(pair.non_delivered_j);
+      return listVolumeLines(pair, joules > 0n ? [joules, 0n] : [0n, joules]);
+    }) ?? listVolumeLines(result, [nonDeliveredOffer, nonDeliveredBid])),
     {
       kind: "non_delivery",
       volumeJoules: nonDeliveredOffer + nonDeliveredBid,

@@ -122,6 +122,15 @@ public class ExplainBundleCommand implements Callable<Integer> {
       printTable(explanation.describeInstruction());
       spec.commandLine().getOut().println();
     }
+    if (!printsCsv) {
+      explanation
+          .describeAssessment()
+          .ifPresent(
+              assessment -> {
+                printTable(assessment);
+                spec.commandLine().getOut().println();
+              });
+    }
     printTable(table);
   }
 

@@ -4,9 +4,12 @@ import com.rubicell.settlement.Money;
 import com.rubicell.verifier.AuditReport;
 import com.rubicell.verifier.AuditReport.Range;
 import com.rubicell.verifier.AuditReport.VerifiedRevision;
+import com.rubicell.verifier.BaselineAudit;
 import com.rubicell.verifier.trust.ReceiptAudit;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Prints what a run of {@code verify} shows, and what it leaves open. */
 record ReportPrinter(PrintWriter output, AuditReport report) {
@@ -31,6 +34,15 @@ record ReportPrinter(PrintWriter output, AuditReport report) {
     printRanges(
         "Periods whose ruleset changed after an instruction was accepted",
         report.periodsWithChangedRuleset());
+    printRanges(
+        "Periods with a measured baseline whose readings are in no bundle",
+        Range.listRuns(
+            report.uncheckedBaselines().stream()
+                .map(BaselineAudit.Claim::period)
+                .collect(Collectors.toCollection(TreeSet::new))));
+    report
+        .mismatchedBaselines()
+        .forEach(claim -> output.println("Baseline mismatch: " + claim.describeMismatch() + "."));
   }
 
   void printReceipts() {

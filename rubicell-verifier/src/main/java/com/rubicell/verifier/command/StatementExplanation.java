@@ -10,6 +10,7 @@ import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.PayAsInstructedResult;
+import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settlement.statement.Statement.Region;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.ReplayedBundle;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,7 +48,8 @@ final class StatementExplanation {
       int battery,
       int secondOffset,
       int joules,
-      long instructionIndex) {}
+      long instructionIndex,
+      boolean yields) {}
 
   private record ClassifiedReading(Reading reading, boolean isDuplicate) {}
 
@@ -114,12 +117,7 @@ final class StatementExplanation {
    * instruction has no amount of its own.
    */
   private Table listLines() {
-    String regionId = fleet.regionIds().get(selectedRegion);
-    Region region =
-        bundle.statement().regions().stream()
-            .filter(other -> other.regionId().equals(regionId))
-            .findFirst()
-            .orElseThrow();
+    Region region = findSelectedRegion();
     var table =
         new Table(
             "line", "instruction_id", "price_per_mwh", "volume_j", "delivered_j", "amount_pence");
@@ -139,20 +137,40 @@ final class StatementExplanation {
     }
     if (region.gbBalancing() != null) {
       GbBalancingResult result = region.gbBalancing();
-      table.addRow(
-          "offer",
-          "",
-          convertPrice(result.offerPrice()),
-          result.offerJ(),
-          result.offerJ().subtract(BigInteger.valueOf(result.nonDeliveredOfferJ())),
-          result.offerPence());
-      table.addRow(
-          "bid",
-          "",
-          convertPrice(result.bidPrice()),
-          result.bidJ(),
-          result.bidJ().subtract(BigInteger.valueOf(result.nonDeliveredBidJ())),
-          result.bidPence());
+      if (result.pairs() == null) {
+        addVolume(
+            table,
+            "offer",
+            result.offerPrice(),
+            result.offerJ(),
+            result.nonDeliveredOfferJ(),
+            result.offerPence());
+        addVolume(
+            table,
+            "bid",
+            result.bidPrice(),
+            result.bidJ(),
+            result.nonDeliveredBidJ(),
+            result.bidPence());
+      } else {
+        for (GbBalancingResult.PairResult pair : result.pairs()) {
+          String suffix = "_of_pair_" + pair.pairId();
+          addVolume(
+              table,
+              "offer" + suffix,
+              pair.offerPrice(),
+              pair.offerJ(),
+              Math.max(pair.nonDeliveredJ(), 0),
+              pair.offerPence());
+          addVolume(
+              table,
+              "bid" + suffix,
+              pair.bidPrice(),
+              pair.bidJ(),
+              Math.min(pair.nonDeliveredJ(), 0),
+              pair.bidPence());
+        }
+      }
       table.addRow(
           "non_delivery",
           "",
@@ -172,6 +190,69 @@ final class StatementExplanation {
       }
     }
     return table;
+  }
+
+  private static void addVolume(
+      Table table,
+      String line,
+      long price,
+      BigInteger joules,
+      long nonDeliveredJoules,
+      BigInteger pence) {
+    table.addRow(
+        line,
+        "",
+        convertPrice(price),
+        joules,
+        joules.subtract(BigInteger.valueOf(nonDeliveredJoules)),
+        pence);
+  }
+
+  /** Describes what the selected region's lines were measured against, under the baseline rule. */
+  Optional<Table> describeAssessment() {
+    Statement.Assessment assessment =
+        selectedRegion == ANY || selectedBattery != ANY || selectedInstruction != ANY
+            ? null
+            : findSelectedRegion().assessment();
+    if (assessment == null) {
+      return Optional.empty();
+    }
+    var table =
+        new Table(
+            "baseline_j",
+            "baseline_origin",
+            "instructed_j",
+            "delivered_j",
+            "readings_missing",
+            "offline_batteries",
+            "capped_j");
+    var origins = new ArrayList<String>();
+    if (assessment.secondsWithImportedBaseline() > 0) {
+      origins.add("imported for " + assessment.secondsWithImportedBaseline() + " s");
+    }
+    if (assessment.measuredBaseline() != null) {
+      origins.add("measured at " + Instant.ofEpochSecond(assessment.measuredBaseline().startS()));
+    }
+    if (origins.isEmpty() || assessment.secondsWithoutBaseline() > 0) {
+      origins.add("none for " + assessment.secondsWithoutBaseline() + " instructed s");
+    }
+    table.addRow(
+        assessment.baselineJ(),
+        String.join("; ", origins),
+        assessment.instructedJ(),
+        assessment.deliveredJ(),
+        assessment.readingsMissing(),
+        assessment.offlineBatteries(),
+        assessment.cappedJ());
+    return Optional.of(table);
+  }
+
+  private Region findSelectedRegion() {
+    String regionId = fleet.regionIds().get(selectedRegion);
+    return bundle.statement().regions().stream()
+        .filter(region -> region.regionId().equals(regionId))
+        .findFirst()
+        .orElseThrow();
   }
 
   Table describeInstruction() {
@@ -268,16 +349,26 @@ final class StatementExplanation {
 
   private void readSelectedReadings(Consumer<ClassifiedReading> consumer) {
     var counted = new CountedReadings(bundle.statement().periodSeconds(), fleet.getBatteryCount());
-    replay.selectReadings(
-        bundle,
-        shard -> selectedBattery == ANY || fleet.shards()[selectedBattery] == shard,
-        this::selectCandidates,
+    Consumer<Reading> counter =
         reading -> {
           boolean isDuplicate = !counted.add(reading.battery(), reading.secondOffset());
           if (isSelected(selectedInstruction, reading.instructionIndex())) {
             consumer.accept(new ClassifiedReading(reading, isDuplicate));
           }
+        };
+    var earlyReadings = new ArrayList<Reading>();
+    replay.selectReadings(
+        bundle,
+        shard -> selectedBattery == ANY || fleet.shards()[selectedBattery] == shard,
+        this::selectCandidates,
+        reading -> {
+          if (reading.yields()) {
+            earlyReadings.add(reading);
+          } else {
+            counter.accept(reading);
+          }
         });
+    earlyReadings.forEach(counter);
   }
 
   /** Returns the selected readings, and those that could make a selected one a duplicate. */
@@ -301,7 +392,8 @@ final class StatementExplanation {
                     battery,
                     batch.getSecondOffsets()[offset],
                     batch.getEnergyJoules()[offset],
-                    instructionIndex));
+                    instructionIndex,
+                    batch.isEarly() && bundle.inputs().ruleset().hasBaselineRule()));
           }
         }
       }

@@ -24,10 +24,12 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +195,32 @@ public final class BundleReplay {
           return selected;
         },
         selected -> selected.forEach(consumer));
+  }
+
+  /** Passes the reading batches of revision 0 whose headers {@code filter} accepts. */
+  public void readFirstRevisionReadings(
+      ReplayedBundle bundle,
+      Predicate<EntryHeader> filter,
+      BiConsumer<EntryHeader, ReadingBatch> consumer) {
+    Statement statement = bundle.statement();
+    var batch = new ReadingBatch();
+    for (SealedRanges sealedRanges : bundle.seals()) {
+      if (sealedRanges.listsPeriod(statement.period())
+          && sealedRanges.seal().firstClosedPeriod() <= statement.period()) {
+        for (PayloadChunk chunk : source.splitReadingPayloads(sealedRanges, statement.period())) {
+          if (chunk.headers().stream().anyMatch(filter)) {
+            reader.readPayloads(
+                chunk,
+                (header, buffer) -> {
+                  if (filter.test(header)) {
+                    batch.decode(buffer, 0, header.payloadLength(), statement.periodSeconds());
+                    consumer.accept(header, batch);
+                  }
+                });
+          }
+        }
+      }
+    }
   }
 
   /**

@@ -1,0 +1,279 @@
+package com.rubicell.verifier;
+
+import static com.rubicell.vectors.SyntheticJournals.CALLER;
+import static com.rubicell.vectors.WorkedExamples.PERIOD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.Pair;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.vectors.VectorWriter;
+import com.rubicell.vectors.WorkedExamples;
+import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.replay.SettledStatement;
+import com.rubicell.verifier.replay.StoreSettlement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Cases of docs/spec/baselines.md, with batteries of 5 kW. At {@link #PRICE}, 1 kJ is a penny. */
+class BaselineRuleTest {
+  private static final long START_SECOND = PERIOD * 1800;
+  private static final long START_MILLIS = START_SECOND * 1000;
+  private static final long PRICE = 3_600_000_000L;
+  private static final Ruleset PAY_AS_INSTRUCTED = Ruleset.createDefault(4, 60);
+  private static final Ruleset GB_BALANCING = new Ruleset.GbBalancing(3, 10_000_000, 30);
+
+  @TempDir Path directory;
+  private SyntheticSettler settler;
+  private SyntheticJournals journals;
+  private int batteryCount;
+
+  @BeforeEach
+  void createSettler() throws IOException {
+    settler = new SyntheticSettler(directory.resolve("store"), 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pay-as-instructed-4, 53, 80", "gb-balancing-3, 40, 90"})
+  void settlesTheExample(String name, long firstPence, long correctedPence) throws IOException {
+    Path vector = directory.resolve(name);
+    List<Path> bundles = VectorWriter.writeVector(name, vector);
+    var netPence = new ArrayList<Long>();
+    for (Path bundle : List.of(bundles.getFirst(), bundles.getLast())) {
+      netPence.add(
+          Statement.parse(Files.readAllBytes(bundle.resolve("statement.json"))).netPence());
+    }
+    assertEquals(List.of(firstPence, correctedPence), netPence);
+    VerifierRun.runCommand("explain", bundles.getFirst(), "--region", "north")
+        .assertResult(0, "measured at 2022-01-01T16:59:48Z");
+  }
+
+  /** The prices are those of ABRBO-1 in the first half hour of 2022. */
+  @ParameterizedTest
+  @CsvSource({"2, 1018400", "3, 20000"})
+  void undoesACancelledImportAtItsOwnPairsOffer(int version, long expectedPence)
+      throws IOException {
+    startJournals(GB_BALANCING.withVersion(version), 1);
+    List<Pair> pairs =
+        List.of(new Pair(-1, 98_000_000, 1_500_000, -18_500_000), new Pair(1, 0, 999_900_000, 0));
+    journals.appendEntry(new BidOfferLadders(CALLER, PERIOD, List.of(new RegionLadder(0, pairs))));
+    importBaseline(0);
+    journals.appendCancellation(
+        "a", journals.appendBooking("a", START_MILLIS, -2_000_000, 1800, 0));
+
+    assertEquals(expectedPence, settlePeriod().netPence());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3600", "36000"})
+  void settlesACoarseMeterInFull(int stepJoules) throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 1);
+    importBaseline(0);
+    journals.appendBooking("a", START_MILLIS, 4800, 600, PRICE);
+    appendReadings(
+        600,
+        (_, second) ->
+            (4800 * (second + 1) / stepJoules - 4800 * second / stepJoules) * stepJoules);
+
+    assertEquals(2880, settlePeriod().netPence());
+  }
+
+  @Test
+  void allowsOneStepInEachWindow() throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 1);
+    importBaseline(0);
+    journals.appendBooking("a", START_MILLIS, 41_500, 120, PRICE);
+    appendReadings(120, (_, _) -> 41_500);
+
+    Statement statement = settlePeriod();
+    assertEquals(2 * (330 + 36), statement.netPence());
+    assertEquals(4_248_000, statement.regions().getFirst().assessment().cappedJ());
+  }
+
+  @Test
+  void paysForAReductionOnlyIfReadingsShowIt() throws IOException {
+    startJournals(new Ruleset.PayAsInstructed(4, 60, 200, 0, 30), 1);
+    importBaseline(3000);
+    journals.appendBooking("a", START_MILLIS, 0, 60, -PRICE);
+    assertEquals(0, settlePeriod().netPence());
+
+    appendReadings(60, (_, _) -> 0);
+    assertEquals(180, settlePeriod().netPence());
+  }
+
+  @Test
+  void paysNothingWithoutABaseline() throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 1);
+    journals.appendBooking("a", START_MILLIS, 1000, 60, PRICE);
+    appendReadings(60, (_, _) -> 1000);
+
+    Statement statement = settlePeriod();
+    assertEquals(0, statement.netPence());
+    assertEquals(60, statement.regions().getFirst().assessment().secondsWithoutBaseline());
+  }
+
+  /** Three of 100 batteries send nothing, and the others deliver the whole level. */
+  @ParameterizedTest
+  @CsvSource({"0, 4722", "3, 5820"})
+  void countsAnOfflineBatteryAsIdle(int listedCount, long expectedPence) throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 100);
+    importBaseline(0);
+    journals.appendEntry(
+        new OfflineBatteries(CALLER, PERIOD, IntStream.range(97, 97 + listedCount).toArray()));
+    journals.appendBooking("a", START_MILLIS, 97_000, 60, PRICE);
+    batteryCount = 97;
+    appendReadings(60, (_, _) -> 1000);
+
+    assertEquals(expectedPence, settlePeriod().netPence());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1000, 1", "4, 4000, 2"})
+  void replacesAnEarlyReadingInACorrection(int version, long expectedJoules, int expectedLineCount)
+      throws IOException {
+    startJournals(Ruleset.createDefault(version, 60), 1);
+    var early = new ReadingBatchBuilder();
+    early.addReading(0, 0, 1000, 0);
+    journals.appendReadings(0, PERIOD, early.encodeEarly());
+    assertEquals(1000, settlePeriod().energy().meteredJ());
+
+    appendReadings(1, (_, _) -> 4000);
+    Statement correction = settlePeriod();
+    assertEquals(expectedJoules, correction.energy().meteredJ());
+    assertEquals(new Statement.Readings(1, 1800, 1, 5), correction.readings());
+    String rowsPath = SealFiles.getRevisionPath(2, PERIOD, StoreSettlement.CHANGED_ROWS_FILE);
+    assertEquals(
+        expectedLineCount, Files.readAllLines(directory.resolve("store").resolve(rowsPath)).size());
+    verifyWithBothVerifiers("revision 1");
+  }
+
+  /** A later baseline applies once the booking that fixed the first one is cancelled. */
+  @Test
+  void discardsUnsealedSumsWhenACancellationChangesTheBaseline() throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 1);
+    importBaseline(0);
+    long bookingIndex = journals.appendBooking("late", START_MILLIS + 900_000, 1000, 60, PRICE);
+    importBaseline(1000);
+    journals.appendBooking("a", START_MILLIS, 1000, 30, PRICE);
+    journals.appendBooking("b", START_MILLIS + 30_000, 3000, 30, PRICE);
+    appendReadings(60, (_, second) -> second < 30 ? 1000 : 3000);
+    journals.advanceTime(START_MILLIS + 200_000);
+    journals.appendConsensusEntry(0);
+    settler.replayUnsealedEntries();
+    journals.appendCancellation("late", bookingIndex);
+
+    assertEquals(60, settlePeriod().netPence());
+  }
+
+  /** Two homes export 1 kW each in the period's first 100 s, and are instructed from 60 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "2000, 20, 0, ''",
+    "2100, 20, 1, ''",
+    "2101, 20, 0, Baseline mismatch",
+    "0, 20, 3, Baseline mismatch",
+    "2000, 55, 1, Baseline mismatch",
+    "2000, 200, 1, readings are in no bundle",
+    "2000, -100, 0, readings are in no bundle"
+  })
+  void comparesAMeasuredBaselineWithTheReadings(
+      long watts, int startOffsetSeconds, int periodOffset, String expectedText)
+      throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 2);
+    long startSecond = START_SECOND + startOffsetSeconds;
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER,
+            PERIOD + periodOffset,
+            List.of(new Measurement(0, watts, startSecond, startSecond + 10))));
+    journals.appendBooking("a", START_MILLIS + 60_000, 5000, 10, PRICE);
+    journals.appendBooking(
+        "b", START_MILLIS + periodOffset * 1_800_000L + 900_000, 5000, 10, PRICE);
+    for (int second = 0; second < 100; second++) {
+      var batch = new ReadingBatchBuilder();
+      batch.addReading(0, second, 1000, 0);
+      batch.addReading(1, second, 1000, 0);
+      journals.advanceTime(START_MILLIS + 1000L * second + 1500);
+      journals.appendReadings(0, PERIOD, batch.encode());
+    }
+    for (int i = 0; i <= periodOffset; i++) {
+      settlePeriod();
+    }
+
+    for (String output : verifyWithBothVerifiers(expectedText)) {
+      assertFalse(expectedText.isEmpty() && output.contains("baseline"), output);
+    }
+    Object[] arguments = {
+      directory.resolve("bundles"), "--trust", BundleSigner.writeTrustFile(directory), "--json"
+    };
+    assertEquals(Verifier.JAVA.verifyBundles(arguments), Verifier.PYTHON.verifyBundles(arguments));
+  }
+
+  private void startJournals(Ruleset ruleset, int count) {
+    batteryCount = count;
+    journals = WorkedExamples.startJournals(ruleset, settler::appendEntry);
+    if (count > 1) {
+      journals.enrolBatteries("north", 0, count - 1, 0);
+    }
+  }
+
+  private void importBaseline(long watts) {
+    journals.appendEntry(
+        new Baseline(CALLER, PERIOD, List.of(new Baseline.Segment(0, 0, 1800, watts, watts))));
+  }
+
+  /** {@code energyFinder} takes the battery and the second. */
+  private void appendReadings(int secondCount, IntBinaryOperator energyFinder) {
+    var batch = new ReadingBatchBuilder();
+    for (int battery = 0; battery < batteryCount; battery++) {
+      for (int second = 0; second < secondCount; second++) {
+        batch.addReading(battery, second, energyFinder.applyAsInt(battery, second), 0);
+      }
+    }
+    journals.advanceTime(START_MILLIS + 1000L * secondCount);
+    journals.appendReadings(0, PERIOD, batch.encode());
+  }
+
+  /** Seals the next period, and returns the last statement, which is a correction if one is due. */
+  private Statement settlePeriod() throws IOException {
+    journals.sealPeriods(journals.getNextOpenPeriod());
+    List<SettledStatement> statements = settler.settleNewSeals();
+    for (SettledStatement statement : statements) {
+      settler.writeBundle(statement, directory.resolve("bundles"));
+    }
+    return statements.getLast().statement();
+  }
+
+  private List<String> verifyWithBothVerifiers(String expectedText) throws IOException {
+    var outputs = new ArrayList<String>();
+    for (Verifier verifier : Verifier.values()) {
+      VerifierRun run =
+          verifier.verifyBundles(
+              directory.resolve("bundles"), "--trust", BundleSigner.writeTrustFile(directory));
+      run.assertResult(0, expectedText);
+      outputs.add(run.output());
+    }
+    return outputs;
+  }
+}

@@ -1,6 +1,7 @@
 package com.rubicell.gateway;
 
 import static com.rubicell.gateway.JsonClient.formatReading;
+import static com.rubicell.model.battery.ProtocolLimits.METER_STEP_JOULES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -32,11 +33,11 @@ class ReadingRetentionTest {
 
     sendRecords(
         battery,
-        formatReading(0, second + 4, 5000),
-        formatReading(0, second + 5, 7000),
-        formatReading(0, second + 15, -5000),
-        formatReading(0, second + 16, -3000),
-        formatReading(0, second + 25, 7000));
+        formatReading(0, second + 4, 5000 + METER_STEP_JOULES),
+        formatReading(0, second + 5, 7000 + METER_STEP_JOULES),
+        formatReading(0, second + 15, -5000 - METER_STEP_JOULES),
+        formatReading(0, second + 16, -3000 - METER_STEP_JOULES),
+        formatReading(0, second + 25, 7000 + METER_STEP_JOULES));
 
     battery.expectPacket("PUBACK", 0x83, "exceeds_rating");
     assertEquals(second + 5, battery.awaitEvent("reading_refused").get("second").asLong());
@@ -74,7 +75,10 @@ class ReadingRetentionTest {
     setRating(7000);
     fixture.simulation.runFor(Duration.ofSeconds(3));
 
-    sendRecords(battery, formatReading(0, second + 2, 7000), formatReading(0, second + 1, 1));
+    sendRecords(
+        battery,
+        formatReading(0, second + 2, 7000 + METER_STEP_JOULES),
+        formatReading(0, second + 1, 1));
 
     fixture.simulation.runFor(Duration.ofSeconds(8));
     assertEquals(1, countCommittedReadings());

@@ -13,7 +13,7 @@ public enum ReadingRefusal {
 
   /** Its second is more than 28 months old. */
   PAST_CORRECTION_HORIZON,
-  /** Its energy exceeds the battery's rated power by more than 10%. */
+  /** Its energy exceeds the battery's rated power by more than 10% and a meter step. */
   EXCEEDS_RATING,
   /** Its instruction index is negative. */
   INVALID_INSTRUCTION_INDEX,

@@ -1,6 +1,7 @@
 package com.rubicell.metering;
 
 import static com.rubicell.metering.EnrolmentView.CORRECTION_HORIZON_SECONDS;
+import static com.rubicell.model.battery.ProtocolLimits.METER_STEP_JOULES;
 
 import com.rubicell.protocol.Environment;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +15,10 @@ final class ReadingValidator {
    */
   static final long MAX_LEAD_SECONDS = TimeUnit.HOURS.toSeconds(15);
 
-  /** A battery at full power meters slightly more or less than its rating. */
+  /**
+   * A battery at full power meters slightly more or less than its rating. Any reading may also hold
+   * a whole step of its meter, whatever their order; settlement caps the sum of a window.
+   */
   private static final long MAX_PERCENT_OF_RATING = 110;
 
   /**
@@ -68,7 +72,7 @@ final class ReadingValidator {
     }
     long energyJoules = readings.getEnergyJoules(row);
     int ratedWatts = enrolment.getRatedWatts(batteryIndex, second, energyJoules < 0);
-    if (Math.abs(energyJoules) * 100 > ratedWatts * MAX_PERCENT_OF_RATING) {
+    if ((Math.abs(energyJoules) - METER_STEP_JOULES) * 100 > ratedWatts * MAX_PERCENT_OF_RATING) {
       return ReadingRefusal.EXCEEDS_RATING;
     }
     return readings.getInstructionIndex(row) < 0 ? ReadingRefusal.INVALID_INSTRUCTION_INDEX : null;

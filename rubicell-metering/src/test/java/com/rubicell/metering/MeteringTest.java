@@ -46,15 +46,15 @@ class MeteringTest {
   void refusedReadingsBlockNoOther() {
     List<Reading> valid =
         List.of(
-            new Reading(0, START_SECOND, -3300),
-            new Reading(0, START_SECOND + ReadingValidator.MAX_LEAD_SECONDS, 5500));
+            new Reading(0, START_SECOND, -3300 - 36_000),
+            new Reading(0, START_SECOND + ReadingValidator.MAX_LEAD_SECONDS, 5500 + 36_000));
     List<Reading> readings =
         new ArrayList<>(
             List.of(
                 new Reading(2, START_SECOND + ReadingValidator.MAX_LEAD_SECONDS + 1, 0),
                 new Reading(0, MeteringFixture.ENROLLED_SECOND - 1, 0),
                 new Reading(0, MeteringFixture.ENROLLED_SECOND, 0),
-                new Reading(0, START_SECOND, -3301),
+                new Reading(0, START_SECOND, -3301 - 36_000),
                 new Reading(0, START_SECOND, Integer.MIN_VALUE)));
     readings.addAll(valid);
     fixture.commitReadings(readings);

@@ -3,6 +3,7 @@ package com.rubicell.settlement;
 import static com.rubicell.model.dispatch.Fields.requireRange;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.CanonicalJson;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +21,7 @@ public sealed interface Ruleset {
   int DEFAULT_ATTRIBUTION_GRACE_SECONDS = 30;
 
   /** The coarsest meter resolution, 10 Wh, that the {@link #hasBaselineRule} settles in full. */
-  int METER_STEP_JOULES = 36_000;
+  int METER_STEP_JOULES = ProtocolLimits.METER_STEP_JOULES;
 
   /** The version of {@code pay-as-instructed} with which a new cluster starts. */
   int LATEST_ALGORITHM_VERSION = PayAsInstructed.NEWEST_VERSION;

@@ -6,6 +6,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EarlyReading;
 import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.metering.ReadingRefusal;
+import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
@@ -82,7 +83,7 @@ final class ReadingChecker {
   void checkRefusal(Reading reading, String reason) {
     int ratedWatts = fleet.findRatedWatts(reading.batteryId(), reading.second()).orElseThrow();
     Check.P3_READING.require(
-        Math.abs(reading.energyJoules()) > ratedWatts * 110 / 100
+        Math.abs(reading.energyJoules()) > ratedWatts * 110 / 100 + ProtocolLimits.METER_STEP_JOULES
             || (reason.equals(ReadingRefusal.AFTER_RETIREMENT.getLabel())
                 && fleet.isRetiredAt(reading.batteryId(), reading.second())),
         () -> "the valid " + reading + " was refused as " + reason);

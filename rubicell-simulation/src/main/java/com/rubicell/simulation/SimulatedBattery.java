@@ -297,7 +297,9 @@ final class SimulatedBattery implements BatteryDevice {
     int joules =
         (int) (inverter.advanceTime(1000, deliversPower ? getPowerWatts() * 1000L : 0) / 1000);
     if (metersRatedPower) {
-      joules = cluster.fleet.findRatedWatts(batteryId, nextSecond).orElse(0);
+      joules =
+          cluster.fleet.findRatedWatts(batteryId, nextSecond).orElse(0)
+              + ProtocolLimits.METER_STEP_JOULES;
     }
     if (context.drawBoolean(0.01)) {
       return new Reading(batteryId, nextSecond, INVALID_JOULES, instructionIndex);

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.ApiResponse;
+import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
 import com.rubicell.protocol.NodeId;
@@ -71,14 +72,15 @@ final class MeteringSystemTest {
     long second = Instant.now().getEpochSecond() + 1;
     waitUntil("that second has ended", () -> Instant.now().getEpochSecond() > second);
     importBattery("derated", 3000, "");
+    int joules = 5000 + ProtocolLimits.METER_STEP_JOULES;
     int refusedCount = getGatewayStatus("readings_refused_exceeds_rating").asInt();
 
     publishRecords(
         "derated",
-        formatReading(second, 5000),
-        formatReading(Instant.now().getEpochSecond() + 1, 5000));
+        formatReading(second, joules),
+        formatReading(Instant.now().getEpochSecond() + 1, joules));
 
-    waitForRegionValue("derated", second, "/energy/metered_j", 5000);
+    waitForRegionValue("derated", second, "/energy/metered_j", joules);
     assertEquals(refusedCount + 1, getGatewayStatus("readings_refused_exceeds_rating").asInt());
   }
 

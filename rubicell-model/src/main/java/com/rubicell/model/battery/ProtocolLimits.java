@@ -33,6 +33,9 @@ public final class ProtocolLimits {
 
   public static final long MAX_SECOND = 0xFFFF_FFFFL;
 
+  /** The coarsest meter resolution, 10 Wh. A reading may have this much beyond its rating. */
+  public static final int METER_STEP_JOULES = 36_000;
+
   private static final boolean[] IS_BATTERY_ID_BYTE = new boolean[1 << Byte.SIZE];
 
   static {

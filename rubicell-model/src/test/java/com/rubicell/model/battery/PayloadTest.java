@@ -110,6 +110,23 @@ class PayloadTest {
   }
 
   @Test
+  void encodesANamedReadingAsDocumented() {
+    byte[] text = "xb2x".getBytes(UTF_8);
+    var binary = new ReportWriter(PayloadFormat.BINARY);
+    var json = new ReportWriter(PayloadFormat.JSON);
+
+    binary.writeNamedReading(text, 1, 2, 5, -1, 42);
+    json.writeNamedReading(text, 1, 2, 5, -1, 42);
+
+    assertEquals(
+        "11 0200 6232 05000000 ffffffff 2a00000000000000".replace(" ", ""),
+        HexFormat.of().formatHex(binary.getBytes(), 0, binary.getLength()));
+    assertEquals(
+        "[{'type':'reading','battery_id':'b2','second':5,'energy_j':-1,'instruction_index':42}]",
+        new String(json.getBytes(), 0, json.getLength(), UTF_8).replace('"', '\''));
+  }
+
+  @Test
   void matchesTheExamplesInTheSpecification() throws IOException {
     String specification =
         Files.readString(
@@ -139,6 +156,9 @@ class PayloadTest {
           {"type":"detach","battery_id":"b2"}               | unknown field battery_id
           {"type":"detach","slot":16384}                    | slot must be an integer from 0 to 16383, but was 16384
           {"type":"attach","battery_id":"a b"}              | battery_id must match
+          {"type":"reading","battery_id":""}                | battery_id must match
+          {"type":"reading","battery_id":"é"}               | but was é
+          {"type":"named_reading","battery_id":"b2"}        | unknown type "named_reading"
           {"type":"reading","second":1,"energy_wh":1}       | energy_j is missing; the remaining fields are {"energy_wh":1}
           {"type":"reading","second":1,"energy_j":1.5}      | to 2147483647, but was 1.5
           {"type":"reading","second":1800000000000}         | second must be an integer from 0 to 4294967295

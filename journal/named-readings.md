@@ -28,6 +28,8 @@ battery's first hub also has the time in which it had none.
 History does not change, so a second that belonged to another hub is refused finally once the gateway's grant covers it. Before, such a reading was refused only when withheld PUBACKs
 seemed to block the hub: 20 of them, or 15 s of silence. An unknown battery, or one that never had a hub, can still be enrolled with an earlier start, so its reading is kept.
 
+The price is that a change of `hub_id` that is imported late loses the new hub's readings until then.
+
 ## PUBACKs
 
 A code that means "keep it" goes only to a client that asked. HiveMQ's client omits Request Problem Information when it has its default value, so bit 3 of `features` asks too.

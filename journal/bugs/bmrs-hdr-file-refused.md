@@ -11,6 +11,7 @@ Its two prices must be equal, so their order cannot matter. Any other `HDR` file
 
 **Still open.** Bid-offer and baseline files. Four searches of public code, pages and issues found neither the definition nor a `BOD` record. BMRSr lists 14 columns for it, but its 11 columns for `PN` records contradict
 a script that read real ones with 7. Those 7 also name the unit by its Elexon id, not by the National Grid id that regions use. A guessed order would swap prices silently.
+Five later searches found only the field names of the XML form, and no record.
 
 **Cost.** None.
 

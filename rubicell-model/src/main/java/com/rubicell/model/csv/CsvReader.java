@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -23,6 +24,7 @@ public final class CsvReader {
   public static final int MAX_FILE_BYTES = 512 << 20;
 
   private static final int MAX_REPORTED_ERRORS = 20;
+  private static final int MAX_SHOWN_ROW_BYTES = 200;
 
   private CsvReader() {}
 
@@ -85,6 +87,25 @@ public final class CsvReader {
       throw new CsvException(String.join("\n", errors));
     }
     return values;
+  }
+
+  /**
+   * Returns a warning with the last row of a file that has no final line end. Such a file is
+   * ordinary, but cannot be told from one that was cut inside its last value.
+   */
+  public static Optional<String> findTruncationWarning(byte[] content) {
+    int start = content.length;
+    while (start > 0 && content[start - 1] != '\n' && content[start - 1] != '\r') {
+      start--;
+    }
+    int shownStart = Math.max(start, content.length - MAX_SHOWN_ROW_BYTES);
+    String row = new String(content, shownStart, content.length - shownStart, UTF_8);
+    return row.isBlank()
+        ? Optional.empty()
+        : Optional.of(
+            "the file has no final line end, so check that its last row is complete: "
+                + (shownStart > start ? "..." : "")
+                + row.replace('\t', ' ').replaceAll("\\p{Cc}", "?"));
   }
 
   /** Returns the columns of a valid file that are not among {@code usedColumns}. */

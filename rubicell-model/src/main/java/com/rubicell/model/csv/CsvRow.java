@@ -37,12 +37,23 @@ public final class CsvRow {
     return !getText(column).isEmpty();
   }
 
-  /** Returns the value in Unicode NFKC without surrounding spaces; empty if it is absent. */
+  /**
+   * Returns the value in Unicode NFKC without surrounding spaces; empty if it is absent. If the
+   * header has several alternatives of {@code column}, their values must not differ.
+   */
   public String getText(String column) {
     String text = "";
     for (int index : table.findColumns(column)) {
-      if (text.isEmpty() && index < record.size()) {
-        text = record.get(index);
+      String value = index < record.size() ? record.get(index) : "";
+      if (text.isEmpty()) {
+        text = value;
+      } else if (!value.isEmpty() && !value.equalsIgnoreCase(text)) {
+        throw new IllegalArgumentException(
+            column
+                + " must have one value, but has "
+                + quoteValue(text)
+                + " and "
+                + quoteValue(value));
       }
     }
     // Nearly every value is an id or an integer, which needs no normalization.
@@ -127,12 +138,14 @@ public final class CsvRow {
 
   /** Creates the error "{@code column} {@code requirement}, but was {@code value}". */
   public IllegalArgumentException createError(String column, String requirement) {
-    String value = getText(column);
-    if (value.length() > MAX_QUOTED_LENGTH) {
-      value = value.substring(0, MAX_QUOTED_LENGTH) + "...";
-    }
     return new IllegalArgumentException(
-        column + " " + requirement + ", but was \"" + value.replaceAll("\\p{Cc}", "?") + "\"");
+        column + " " + requirement + ", but was " + quoteValue(getText(column)));
+  }
+
+  private static String quoteValue(String value) {
+    String shown =
+        value.length() > MAX_QUOTED_LENGTH ? value.substring(0, MAX_QUOTED_LENGTH) + "..." : value;
+    return '"' + shown.replaceAll("\\p{Cc}", "?") + '"';
   }
 
   long computeLineNumber() {

@@ -6,17 +6,32 @@ import com.rubicell.settlement.Rounding;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Power that is linear between two Unix seconds, as baselines and acceptances give it. */
 record LevelSegment(long startSecond, long startWatts, long endSecond, long endWatts) {
   static final String UNIT = "ngcBMUnitName or nationalGridBmUnit";
-  static final List<String> COLUMNS = List.of(UNIT, "timeFrom", "levelFrom", "timeTo", "levelTo");
+  private static final String START_LEVEL = "pnLevelFrom or levelFrom";
+  private static final String END_LEVEL = "pnLevelTo or levelTo";
+  static final List<String> COLUMNS = List.of(UNIT, "timeFrom", START_LEVEL, "timeTo", END_LEVEL);
+
+  private static final String DATASET = "dataset or recordType";
+
+  /** A row without a dataset is a physical notification. */
+  private static final Set<String> BASELINE_DATASETS = Set.of("PN", "FPN", "");
+
+  /** The limits, quiescent levels and acceptances that share a download with the notifications. */
+  private static final Set<String> SKIPPED_DATASETS =
+      Set.of("MELS", "MEL", "MILS", "MIL", "QPN", "BOALF", "BOAL");
 
   private static final int MEGAWATT_SCALE = 6;
 
@@ -24,9 +39,9 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
     var segment =
         new LevelSegment(
             row.getInstant("timeFrom").getEpochSecond(),
-            parseWatts(row, "levelFrom"),
+            parseWatts(row, START_LEVEL),
             row.getInstant("timeTo").getEpochSecond(),
-            parseWatts(row, "levelTo"));
+            parseWatts(row, END_LEVEL));
     if (segment.endSecond < segment.startSecond) {
       throw row.createError("timeTo", "must not be before timeFrom");
     }
@@ -39,20 +54,44 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
   static Map<String, List<LevelSegment>> parseBaselines(
       String sourceName, byte[] content, Function<CsvRow, Optional<String>> unitFinder) {
     Map<String, List<LevelSegment>> segmentsByUnit = new TreeMap<>();
+    Set<String> datasets = new TreeSet<>();
     MarketFile.readRows(
         sourceName,
         content,
         COLUMNS,
-        row ->
+        row -> {
+          String dataset = row.getText(DATASET).toUpperCase(Locale.ROOT);
+          datasets.add(dataset);
+          if (BASELINE_DATASETS.contains(dataset)) {
             unitFinder
                 .apply(row)
                 .ifPresent(
                     unit ->
                         segmentsByUnit
                             .computeIfAbsent(unit, _ -> new ArrayList<>())
-                            .add(parseRow(row))));
+                            .add(parseBaselineRow(row)));
+          } else if (!SKIPPED_DATASETS.contains(dataset)) {
+            throw row.createError(
+                DATASET, "must be PN, or MELS, MILS, QPN or BOALF to skip the row");
+          }
+        });
+    if (!datasets.isEmpty() && Collections.disjoint(datasets, BASELINE_DATASETS)) {
+      throw new IllegalArgumentException(
+          sourceName
+              + ": only rows whose dataset is PN are baselines, but the file has only "
+              + String.join(", ", datasets));
+    }
     segmentsByUnit.replaceAll((unit, segments) -> sortSegments(sourceName + ": " + unit, segments));
     return segmentsByUnit;
+  }
+
+  /** A row without a duration sets nothing, and may lie at the very end of its half hour. */
+  private static LevelSegment parseBaselineRow(CsvRow row) {
+    LevelSegment segment = parseRow(row);
+    if (segment.startSecond < segment.endSecond) {
+      SettlementPeriods.checkStartTime(row);
+    }
+    return segment;
   }
 
   /** Sorts by time, drops repeated and zero-length segments, and rejects overlapping ones. */

@@ -1,5 +1,11 @@
 package com.rubicell.settlement.market;
 
+import static com.rubicell.settlement.market.SettlementPeriods.DATE;
+import static com.rubicell.settlement.market.SettlementPeriods.HALF_HOUR_SECONDS;
+import static com.rubicell.settlement.market.SettlementPeriods.PERIOD;
+import static com.rubicell.settlement.market.SettlementPeriods.parseStartSecond;
+
+import com.rubicell.model.csv.CsvReader;
 import com.rubicell.model.csv.CsvRow;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
@@ -8,10 +14,8 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
-import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.Money;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +35,6 @@ public final class MarketCsv {
   /** Bounds the memory and the journal space of one file: over ten years of half hours. */
   private static final int MAX_VALUE_COUNT = 200_000;
 
-  private static final int HALF_HOUR_SECONDS = 1_800;
-  private static final String DATE = "Settlement Date";
-  private static final String PERIOD = "Settlement Period";
   private static final String SELL_PRICE = "System Sell Price(£/MWh) or systemSellPrice";
   private static final String BUY_PRICE = "System Buy Price(£/MWh) or systemBuyPrice";
   private static final String CREATION_TIME = "createdDateTime";
@@ -60,6 +61,13 @@ public final class MarketCsv {
   /** Returns the units of the parsed files that are not regions. */
   public List<String> listSkippedUnits() {
     return List.copyOf(skippedUnits);
+  }
+
+  /** Returns what an administrator should check about a file that was parsed without an error. */
+  public static List<String> listWarnings(byte[] content) {
+    return MarketFile.isPlainCsv(content)
+        ? CsvReader.findTruncationWarning(content).stream().toList()
+        : List.of();
   }
 
   /**
@@ -152,7 +160,7 @@ public final class MarketCsv {
     return entries;
   }
 
-  /** Splits each segment at period boundaries. */
+  /** Reads the physical notifications, and splits each segment at period boundaries. */
   public List<Baseline> parseBaselines(String sourceName, byte[] content) {
     Map<Long, List<Baseline.Segment>> segmentsByPeriod = new TreeMap<>();
     long segmentCount = 0;
@@ -198,15 +206,6 @@ public final class MarketCsv {
       skippedUnits.add(Fields.abbreviateText(unit));
     }
     return Optional.ofNullable(regionIndex);
-  }
-
-  private static long parseStartSecond(CsvRow row) {
-    LocalDate date = row.getDate(DATE);
-    long dayStartSecond = LondonCalendar.computeDayStartSecond(date);
-    int halfHourCount =
-        (int) (LondonCalendar.computeDayStartSecond(date.plusDays(1)) - dayStartSecond)
-            / HALF_HOUR_SECONDS;
-    return dayStartSecond + (row.getInt(PERIOD, 1, halfHourCount) - 1L) * HALF_HOUR_SECONDS;
   }
 
   private static <K> void putPrice(Map<K, Long> prices, K key, CsvRow row, String column) {

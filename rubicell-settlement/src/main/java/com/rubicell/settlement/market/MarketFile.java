@@ -38,7 +38,7 @@ final class MarketFile {
    */
   static void readRows(
       String sourceName, byte[] content, List<String> requiredColumns, Consumer<CsvRow> consumer) {
-    String start = new String(content, 0, Math.min(content.length, 256), UTF_8);
+    String start = decodeStart(content);
     boolean isJson = JSON_START.matcher(start).lookingAt();
     byte[] csv =
         BmrsFile.START.matcher(start).lookingAt()
@@ -52,6 +52,16 @@ final class MarketFile {
           consumer.accept(row);
           return true;
         });
+  }
+
+  /** Returns false for the formats whose syntax shows whether a file is complete. */
+  static boolean isPlainCsv(byte[] content) {
+    String start = decodeStart(content);
+    return !JSON_START.matcher(start).lookingAt() && !BmrsFile.START.matcher(start).lookingAt();
+  }
+
+  private static String decodeStart(byte[] content) {
+    return new String(content, 0, Math.min(content.length, 256), UTF_8);
   }
 
   /** As {@link CsvRow#getScaledDecimal}, but rounds a value such as 66.150000000000005684. */

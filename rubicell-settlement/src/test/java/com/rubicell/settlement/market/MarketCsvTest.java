@@ -57,6 +57,85 @@ final class MarketCsvTest {
         () -> CSV.parseSystemPrices("f", encode(PRICES + "27/03/2022,1,1\n27/03/2022,1,2")));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dataset,nationalGridBmUnit,timeFrom,levelFrom,timeTo,levelTo\n",
+        "recordType,ngcBMUnitName,timeFrom,pnLevelFrom,timeTo,pnLevelTo\n"
+      })
+  void readsOnlyPhysicalNotificationsAsBaselines(String header) {
+    String row = "%s,A,1970-01-01T00:00:00Z,%2$d,1970-01-01T00:30:00Z,%2$d\n";
+    String limits =
+        row.formatted("MELS", 50) + row.formatted("MILS", -50) + row.formatted("QPN", 0);
+
+    List<Baseline> baselines =
+        CSV.parseBaselines("f", encode(header + limits + row.formatted("pn", 2)));
+
+    assertEquals(
+        List.of(2_000_000L),
+        baselines.getFirst().segments().stream().map(Baseline.Segment::startWatts).toList());
+    assertError("has only MELS, MILS, QPN", () -> CSV.parseBaselines("f", encode(header + limits)));
+    assertError(
+        "must be PN",
+        () ->
+            CSV.parseBaselines(
+                "f", encode(header + row.formatted("PN", 2) + row.formatted("PM", 2))));
+  }
+
+  @Test
+  void refusesTimesOutsideTheSettlementPeriodOfTheirRow() {
+    String baseline =
+        """
+        nationalGridBmUnit,settlementDate,settlementPeriod,timeFrom,levelFrom,timeTo,levelTo
+        A,2027-06-01,%s,2027-06-01 %s,2,2027-06-01 %s,2
+        """;
+    String expected = "must lie in settlement period 35 of 2027-06-01, from 2027-06-01T16:00:00Z";
+    assertError(
+        expected,
+        () -> CSV.parseBaselines("f", encode(baseline.formatted(35, "17:00:00", "17:30:00"))));
+    assertError(
+        expected,
+        () -> CSV.parseBaselines("f", encode(baseline.formatted(35, "16:30:00", "17:00:00"))));
+    assertError(
+        "must lie in the settlement date 2027-06-01",
+        () -> CSV.parseBaselines("f", encode(baseline.formatted("", "23:00:00", "23:30:00"))));
+    assertEquals(
+        CSV.parseBaselines("f", encode(baseline.formatted("", "16:10:00", "17:00:00"))),
+        CSV.parseBaselines("f", encode(baseline.formatted(35, "17:10:00+01:00", "17:00:00"))));
+    assertEquals(
+        List.of(), CSV.parseBaselines("f", encode(baseline.formatted(35, "16:30:00", "16:30:00"))));
+
+    String pair = "timeFrom," + PAIRS + "2027-06-01 17:00:00,A,2027-06-01,35,1,1,2\n";
+    assertError(expected, () -> CSV.parseBidOfferPrices("f", encode(pair)));
+    String price = "startTime," + PRICES + "2027-06-01T17:00:00Z,2027-06-01,35,70\n";
+    assertError(expected, () -> CSV.parseSystemPrices("f", encode(price)));
+  }
+
+  @Test
+  void refusesTwoNamesOfAColumnWithDifferentValues() {
+    String file = "systemSellPrice," + PRICES + "%s,1970-01-01,2,70\n";
+
+    assertEquals(1, CSV.parseSystemPrices("f", encode(file.formatted("70"))).size());
+    assertEquals(1, CSV.parseSystemPrices("f", encode(file.formatted(""))).size());
+    assertError(
+        "must have one value, but has \"70\" and \"7\"",
+        () -> CSV.parseSystemPrices("f", encode(file.formatted("7"))));
+  }
+
+  @Test
+  void showsTheLastRowOfACsvFileWithoutAFinalLineEnd() {
+    String file = PRICES + "1970-01-01,1,105\r\n1970-01-01,2,10";
+
+    assertEquals(
+        List.of(
+            "the file has no final line end, so check that its last row is complete: 1970-01-01,2,10"),
+        MarketCsv.listWarnings(encode(file)));
+    for (String complete :
+        List.of(file + "5\n", file + "5\r ", "[{\"a\": 1}]", "HDR,X\nSSB,1\nFTR,1")) {
+      assertEquals(List.of(), MarketCsv.listWarnings(encode(complete)));
+    }
+  }
+
   @Test
   void readsEveryPairWithItsBandAndBothPrices() {
     String header =

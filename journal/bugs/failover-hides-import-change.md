@@ -12,4 +12,6 @@ the api node reports the change that it had previewed. Replicated results were n
 **Cost.** A new command, and one more round trip for each period that changes. Two equal imports during a failover can both report the change. A client that repeats
 its request, as the command does when an api node fails, still finds the values of its first request unchanged.
 
+The [replicated record of an import](repeated-import-hides-changes.md) has since replaced the preview, and removed these costs.
+
 **Test.** `MarketInputTest.reportsAChangeWhoseReplyWasLostInAFailover` and `reportsNoChangeThatAConcurrentImportMade`.

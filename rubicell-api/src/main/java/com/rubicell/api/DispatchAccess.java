@@ -219,11 +219,6 @@ public final class DispatchAccess {
     forwardCommand(request, command, 0, resultHandler);
   }
 
-  /** Returns the term of the leader that gave the last result for {@code request}. */
-  public static long getResultTerm(ApiRequest request) {
-    return request.getRouting().get(TICKET_KEY, DispatchReply.Ticket.NONE).term();
-  }
-
   /**
    * Uses no new ticket for a caller that has stopped waiting, because it may have made later
    * changes through another node.

@@ -329,6 +329,7 @@ paths:
       operationId: importSystemPrices
       summary: Journal system prices
       x-roles: [administrator]
+      parameters: [{$ref: "#/components/parameters/MarketImportId"}]
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -338,6 +339,7 @@ paths:
       operationId: importBaselines
       summary: Journal baselines for periods that are not fixed
       x-roles: [administrator]
+      parameters: [{$ref: "#/components/parameters/MarketImportId"}]
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -347,6 +349,7 @@ paths:
       operationId: importBidOfferPrices
       summary: Journal bid and offer prices for periods that are not fixed
       x-roles: [administrator]
+      parameters: [{$ref: "#/components/parameters/MarketImportId"}]
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -506,6 +509,7 @@ components:
   securitySchemes:
     clientCertificate: {type: mutualTLS}
   parameters:
+    MarketImportId: {name: import_id, in: query, description: "A repeated request with the same id and file also reports what earlier attempts added or changed, for 6 hours and the latest 200,000 values.", schema: {$ref: "#/components/schemas/Id"}}
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     Period: {name: period, in: path, required: true, description: Its start in Unix seconds divided by the period length., schema: {type: integer, format: int64}}
     Revision: {name: revision, in: path, required: true, schema: {type: string, pattern: "^([0-9]+|latest)$"}}
@@ -865,6 +869,7 @@ components:
         refused: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/MarketRange"}}
         skipped_unit_count: {type: integer}
         skipped_units: {type: array, maxItems: 20, items: {type: string}}
+        warnings: {type: array, description: Shows the last row of a CSV file that has no final line end. Otherwise absent., items: {type: string}}
     MarketRange:
       type: object
       required: [from, to]

@@ -52,7 +52,8 @@ public final class FleetCommand {
       System.out.print(normalizedRows);
       FleetCsv.listIgnoredColumns(content)
           .forEach(column -> System.err.println("ignored column: " + column));
-      FleetCsv.listWarnings(rows).forEach(warning -> System.err.println("warning: " + warning));
+      FleetCsv.listWarnings(rows, content)
+          .forEach(warning -> System.err.println("warning: " + warning));
       return 0;
     }
     // The file is sent unchanged, so that the lines named in errors are its own.

@@ -10,7 +10,6 @@ import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketImport.Result;
-import com.rubicell.dispatch.request.MarketImportSession;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
@@ -70,10 +69,8 @@ class MarketInputTest {
     startGbBalancing();
     long period = getCurrentPeriod() + 50;
     fixture.appendEntry(createPrices(period, 150));
-    var session = new MarketImportSession(createPrices(period, 160));
-    assertEquals(Optional.empty(), runSessionCommand(session, 1));
 
-    fixture.runCommand(session.createCommand());
+    importPrices(period, 160, /* importId= */ 1);
     fixture.getReplicas().forEach(fixture::restartReplica);
 
     assertEquals(160, findOfferPrice(period));
@@ -86,30 +83,29 @@ class MarketInputTest {
                 List.of(160L, 0L),
                 RegionLadder.fromPrices(new RegionPrices(0, 150, 0)).pairs(),
                 RegionLadder.fromPrices(new RegionPrices(0, 160, 0)).pairs())),
-        runSessionCommand(session, 2).orElseThrow().values());
+        importPrices(period, 160, /* importId= */ 1).values());
   }
 
   @Test
   void reportsNoChangeThatAConcurrentImportMade() {
     startGbBalancing();
     long period = getCurrentPeriod() + 50;
-    var equalSession = new MarketImportSession(createPrices(period, 150));
-    var otherSession = new MarketImportSession(createPrices(period, 160));
-    assertEquals(Optional.empty(), runSessionCommand(equalSession, 1));
-    assertEquals(Optional.empty(), runSessionCommand(otherSession, 1));
-    assertEquals(120, findOfferPrice(period));
+    assertEquals(Result.ADDED, getResult(importPrices(period, 150, /* importId= */ 1)));
 
-    fixture.appendEntry(createPrices(period, 150));
-
-    assertEquals(Result.UNCHANGED, getResult(runSessionCommand(equalSession, 1).orElseThrow()));
-    assertEquals(Optional.empty(), runSessionCommand(otherSession, 1));
+    assertEquals(Result.UNCHANGED, getResult(importPrices(period, 150, /* importId= */ 2)));
+    assertEquals(Result.ADDED, getResult(importPrices(period, 150, /* importId= */ 1)));
     assertEquals(
         List.of(150L, 0L),
-        runSessionCommand(otherSession, 1).orElseThrow().values().getFirst().previousPrices());
+        importPrices(period, 160, /* importId= */ 3).values().getFirst().previousPrices());
+    assertEquals(
+        List.of(160L, 0L),
+        importPrices(period, 150, /* importId= */ 1).values().getFirst().previousPrices());
   }
 
-  private Optional<MarketImport> runSessionCommand(MarketImportSession session, long term) {
-    return session.handleReply((MarketImport) fixture.runCommand(session.createCommand()), term);
+  private MarketImport importPrices(long period, long offerPrice, long importId) {
+    return (MarketImport)
+        fixture.runCommand(
+            new DispatchRequest.ImportMarketValues(createPrices(period, offerPrice), importId));
   }
 
   @Test

@@ -257,12 +257,8 @@ final class CommandProcessor {
       return;
     }
     ImportPlan plan = market.planImport(proposal, timeMillis);
-    MarketImport preview = plan.createReply(MarketImport.PREVIEW_INDEX);
-    if (!plan.getEntries().isEmpty()
-        && item.command() instanceof ImportMarketValues command
-        && !command.expectedValues().equals(preview.values())) {
-      item.responder().accept(preview);
-      return;
+    if (item.command() instanceof ImportMarketValues command) {
+      plan.identifyImport(command.importId());
     }
     long lastIndex = log.getAppliedIndex();
     for (DispatchEntry entry : plan.getEntries()) {

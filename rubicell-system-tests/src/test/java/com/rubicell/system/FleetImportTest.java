@@ -9,7 +9,6 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.ApiResponse;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.security.AccessRole;
-import com.rubicell.testkit.KnownIssue;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -90,11 +89,13 @@ final class FleetImportTest {
           "nationalGridBmUnit,settlementDate,settlementPeriod,pairId,offer,bid\nnorth,%1$s,1,1,70,1\nnorth,%1$s,1,-1,70,1\n"
               .formatted(date);
       JsonNode repeated = importAfterLostAnswer(client, path, prices);
-      assertTrue(repeated.path("warnings").toString().contains("repeated"), repeated::toString);
-      int unchangedCount = repeated.required("unchanged_count").asInt();
-      KnownIssue.expectFailure(
-          "a repeated market import does not list what its first attempt changed",
-          () -> assertEquals(0, unchangedCount));
+      assertEquals(0, repeated.required("unchanged_count").asInt(), repeated::toString);
+      repeated = importAfterLostAnswer(client, path, prices.replace(",70,", ",80,"));
+      assertEquals("70.00000", repeated.at("/changed/0/previous/offer_price_per_mwh").asText());
+      assertTrue(repeated.path("warnings").isEmpty(), repeated::toString);
+      repeated = importAfterLostAnswer(client, path, prices.replace(",70,", ",80,").strip());
+      assertEquals(0, repeated.required("changed_count").asInt(), repeated::toString);
+      assertTrue(repeated.at("/warnings/0").asText().endsWith(",-1,80,1"), repeated::toString);
     }
   }
 

@@ -18,9 +18,6 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionAvailability;
-import com.rubicell.protocol.Digest;
-import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -51,7 +48,6 @@ public final class FleetRoutes {
   private static final int MAX_CONFLICT_COUNT = 10_000;
 
   private final DispatchAccess access;
-  private final SecureRandom random = new SecureRandom();
 
   public FleetRoutes(DispatchAccess access) {
     this.access = access;
@@ -91,8 +87,7 @@ public final class FleetRoutes {
             .findParameter("enrolled_from")
             .map(_ -> request.getLongParameter("enrolled_from", 0, 0, Long.MAX_VALUE));
     boolean allowChanges = request.getBooleanParameter("allow_changes");
-    Optional<String> callerImportId = request.findParameter("import_id");
-    callerImportId.ifPresent(id -> Fields.requireIdentifier("import_id", id));
+    Optional<String> callerImportId = ImportIds.findCallerImportId(request);
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
     request
         .getRouting()
@@ -102,7 +97,8 @@ public final class FleetRoutes {
               List<FleetRow> fileRows = FleetCsv.parse("fleet", request.getBody());
               FleetCsv.listIgnoredColumns(request.getBody())
                   .forEach(answer.putArray("ignored_columns")::add);
-              FleetCsv.listWarnings(fileRows).forEach(answer.putArray("warnings")::add);
+              FleetCsv.listWarnings(fileRows, request.getBody())
+                  .forEach(answer.putArray("warnings")::add);
               List<FleetImportPart.Row> rows =
                   fileRows.stream()
                       .map(FleetRoutes::convertRow)
@@ -119,9 +115,11 @@ public final class FleetRoutes {
                       .gather(Gatherers.windowFixed(FleetImportPart.MAX_ROW_COUNT))
                       .toList();
               long importId =
-                  callerImportId
-                      .map(id -> computeImportId(request, id, allowChanges, enrolledFromSecond))
-                      .orElseGet(random::nextLong);
+                  ImportIds.computeImportId(
+                      request,
+                      callerImportId,
+                      Boolean.toString(allowChanges),
+                      enrolledFromSecond.map(String::valueOf).orElse(""));
               boolean keepsHubs = !FleetCsv.hasHubColumn(request.getBody());
               return IntStream.range(0, parts.size())
                   .mapToObj(
@@ -143,23 +141,6 @@ public final class FleetRoutes {
             })
         .onSuccess(commands -> stageParts(request, commands.iterator(), answer))
         .onFailure(request.getRouting()::fail);
-  }
-
-  /** Only the same request of the same caller may get the stored result of an import. */
-  private static long computeImportId(
-      ApiRequest request,
-      String callerImportId,
-      boolean allowChanges,
-      Optional<Long> enrolledFromSecond) {
-    String identity =
-        String.join(
-            "\n",
-            request.getCaller().toString(),
-            callerImportId,
-            Boolean.toString(allowChanges),
-            enrolledFromSecond.map(String::valueOf).orElse(""),
-            Digest.compute(request.getBody()).toHex());
-    return Digest.compute(identity.getBytes(StandardCharsets.UTF_8)).word0();
   }
 
   private void stageParts(

@@ -23,6 +23,7 @@ final class MarketImportReport {
   private final int periodSeconds;
   private final List<String> regionIds;
   private final List<String> skippedUnits;
+  private final List<String> warnings;
   private final List<PeriodRange> ranges = new ArrayList<>();
   private final Map<Integer, PeriodRange> lastRangeByRegion = new HashMap<>();
   private long lastIndex;
@@ -38,10 +39,12 @@ final class MarketImportReport {
     }
   }
 
-  MarketImportReport(int periodSeconds, List<String> regionIds, List<String> skippedUnits) {
+  MarketImportReport(
+      int periodSeconds, List<String> regionIds, List<String> skippedUnits, List<String> warnings) {
     this.periodSeconds = periodSeconds;
     this.regionIds = regionIds;
     this.skippedUnits = skippedUnits;
+    this.warnings = warnings;
   }
 
   static String formatPrice(long price) {
@@ -83,6 +86,7 @@ final class MarketImportReport {
     }
     ArrayNode units = json.put("skipped_unit_count", skippedUnits.size()).putArray("skipped_units");
     skippedUnits.stream().limit(MAX_LISTED_UNIT_COUNT).forEach(units::add);
+    warnings.forEach(warning -> json.withArrayProperty("warnings").add(warning));
     return json;
   }
 

@@ -13,7 +13,6 @@ import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
-import com.rubicell.dispatch.request.MarketImportSession;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Imports and shows prices and baselines. An invalid file journals nothing. */
 public final class MarketRoutes {
@@ -41,6 +41,7 @@ public final class MarketRoutes {
 
   private record Upload(
       ApiRequest request,
+      long importId,
       long firstPeriod,
       Iterator<? extends DispatchEntry> entries,
       MarketImportReport report) {}
@@ -57,7 +58,7 @@ public final class MarketRoutes {
     for (Input input : Input.values()) {
       String path = "/v1/market/" + input.name().toLowerCase(Locale.ROOT).replace('_', '-');
       router.addPost(
-          path,
+          path + "?import_id",
           ApiRouter.ADMINISTRATORS,
           MAX_BODY_BYTES,
           request ->
@@ -75,15 +76,17 @@ public final class MarketRoutes {
 
   /** Parses on a worker thread, because the HTTP thread also carries instructions. */
   private void importFile(ApiRequest request, Input input, FleetStatus fleet) {
+    Optional<String> callerImportId = ImportIds.findCallerImportId(request);
     request
         .getRouting()
         .vertx()
-        .executeBlocking(() -> parseUpload(request, input, fleet))
+        .executeBlocking(() -> parseUpload(request, input, fleet, callerImportId))
         .onSuccess(upload -> request.resume(() -> sendNextEntry(upload)))
         .onFailure(request.getRouting()::fail);
   }
 
-  private Upload parseUpload(ApiRequest request, Input input, FleetStatus fleet) {
+  private Upload parseUpload(
+      ApiRequest request, Input input, FleetStatus fleet, Optional<String> callerImportId) {
     int periodSeconds = settings.periodSeconds();
     long firstSecond =
         input == Input.SYSTEM_PRICES
@@ -107,14 +110,16 @@ public final class MarketRoutes {
     }
     return new Upload(
         request,
+        ImportIds.computeImportId(request, callerImportId, input.name()),
         firstSecond / periodSeconds + (input == Input.SYSTEM_PRICES ? 0 : 1),
         entries.iterator(),
-        new MarketImportReport(periodSeconds, regionIds, skippedUnits));
+        new MarketImportReport(
+            periodSeconds, regionIds, skippedUnits, MarketCsv.listWarnings(request.getBody())));
   }
 
   private void sendNextEntry(Upload upload) {
     if (upload.entries().hasNext()) {
-      sendEntry(upload, new MarketImportSession(upload.entries().next()));
+      sendEntry(upload, upload.entries().next());
     } else if (upload.report().hasOnlyBegunPeriods()) {
       throw DispatchAccess.createRejection(
           "the file has no row for a period from "
@@ -125,22 +130,16 @@ public final class MarketRoutes {
     }
   }
 
-  private void sendEntry(Upload upload, MarketImportSession session) {
+  private void sendEntry(Upload upload, DispatchEntry entry) {
     access.fetchResult(
         upload.request(),
-        session.createCommand(),
+        new DispatchRequest.ImportMarketValues(entry, upload.importId()),
         reply -> {
           if (reply instanceof DispatchReply.Rejected rejected) {
             throw DispatchAccess.createRejection(rejected.detail());
           }
-          session
-              .handleReply((MarketImport) reply, DispatchAccess.getResultTerm(upload.request()))
-              .ifPresentOrElse(
-                  result -> {
-                    upload.report().addResult(result);
-                    sendNextEntry(upload);
-                  },
-                  () -> sendEntry(upload, session));
+          upload.report().addResult((MarketImport) reply);
+          sendNextEntry(upload);
         });
   }
 

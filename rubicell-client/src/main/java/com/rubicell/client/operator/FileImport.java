@@ -22,12 +22,8 @@ final class FileImport {
     this.content = content;
   }
 
+  /** The dispatch journal keeps the results of an import under its id. */
   JsonNode importFile() throws IOException {
-    return path.startsWith("/v1/market/") ? importWithoutId() : importFleetFile();
-  }
-
-  /** The dispatch journal keeps the counts of an import under its id. */
-  private JsonNode importFleetFile() throws IOException {
     ApiResponse response = sendFile(appendParameter("import_id=" + UUID.randomUUID()));
     return refusesImportId(response) ? importWithoutId() : parseResult(response);
   }
@@ -57,7 +53,7 @@ final class FileImport {
     return result;
   }
 
-  /** An api node of format version 4 or earlier refuses the parameter, and imports nothing. */
+  /** An api node of an earlier release refuses the parameter, and imports nothing. */
   private static boolean refusesImportId(ApiResponse response) {
     return response.status() == 400
         && new String(response.body(), StandardCharsets.UTF_8)

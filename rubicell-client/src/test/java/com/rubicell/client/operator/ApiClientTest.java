@@ -14,14 +14,15 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,19 +101,23 @@ class ApiClientTest {
 
   /** A request before the import would delay it, perhaps past the start of its first period. */
   @ParameterizedTest
-  @CsvSource({"200, 1, 0", "0, 2, 1"})
-  void sendsAMarketFileAtOnceAndWarnsOfARepetition(
-      int firstStatus, int expectedRequestCount, int expectedWarningCount) throws IOException {
-    var requestCount = new AtomicInteger();
+  @CsvSource({"200, 1", "0, 2"})
+  void sendsAMarketFileAtOnceAndRepeatsItWithTheSameImportId(
+      int firstStatus, int expectedRequestCount) throws IOException {
+    List<String> queries = new CopyOnWriteArrayList<>();
     handleRequests("/v1/regions", _ -> createResponse(200, ""));
     handleRequests(
         MARKET_PATH,
-        _ -> createResponse(requestCount.getAndIncrement() == 0 ? firstStatus : 200, "{}"));
+        query -> {
+          queries.add(query);
+          return createResponse(queries.size() == 1 ? firstStatus : 200, "{}");
+        });
 
     JsonNode result = client.importFile(MARKET_PATH, new byte[1]);
 
-    assertEquals(expectedRequestCount, requestCount.get());
-    assertEquals(expectedWarningCount, result.path("warnings").size());
+    assertEquals("import_id", queries.getFirst().split("=", -1)[0]);
+    assertEquals(Collections.nCopies(expectedRequestCount, queries.getFirst()), queries);
+    assertEquals(0, result.path("warnings").size());
   }
 
   @Test

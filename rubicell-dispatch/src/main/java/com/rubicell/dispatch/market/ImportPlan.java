@@ -8,11 +8,15 @@ import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.MarketImportRecord;
+import com.rubicell.model.dispatch.MarketImportRecord.Change;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.market.BaselineSegments;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -46,6 +50,52 @@ public final class ImportPlan {
           true;
       default -> false;
     };
+  }
+
+  /**
+   * Reports what an earlier attempt with {@code importId} did to the values that are now unchanged,
+   * and records this attempt's changes for a later one.
+   */
+  public void identifyImport(long importId) {
+    boolean hasNewChanges = values.stream().anyMatch(ImportPlan::isChange);
+    ledger.getImports().findRecord(importId, period).ifPresent(this::restoreResults);
+    if (hasNewChanges) {
+      // If only the record commits, a repetition finds no unchanged value to which it would apply.
+      entries.addFirst(
+          new MarketImportRecord(
+              importId,
+              period,
+              currentPeriod + ledger.getPeriod(ImportHistory.RETENTION_MILLIS) + 1,
+              values.stream().filter(ImportPlan::isChange).map(ImportPlan::createChange).toList()));
+    }
+  }
+
+  private void restoreResults(MarketImportRecord record) {
+    Map<Integer, Change> changeByRegion = new HashMap<>();
+    record.changes().forEach(change -> changeByRegion.put(change.regionIndex(), change));
+    values.replaceAll(
+        value -> {
+          Change change = changeByRegion.get(value.regionIndex());
+          return change == null || value.result() != Result.UNCHANGED
+              ? value
+              : new MarketImport.Value(
+                  value.regionIndex(),
+                  change.isAdded() ? Result.ADDED : Result.CHANGED,
+                  change.previousPrices(),
+                  value.proposedPrices(),
+                  change.previousPairs(),
+                  value.proposedPairs());
+        });
+  }
+
+  private static Change createChange(MarketImport.Value value) {
+    return value.result() == Result.ADDED
+        ? new Change(value.regionIndex(), /* isAdded= */ true, List.of(), List.of())
+        : new Change(
+            value.regionIndex(),
+            /* isAdded= */ false,
+            value.previousPrices(),
+            value.previousPairs());
   }
 
   public List<DispatchEntry> getEntries() {
@@ -167,6 +217,10 @@ public final class ImportPlan {
   /** Returns whether the value needs an entry. */
   private boolean addValue(MarketImport.Value value) {
     values.add(value);
+    return isChange(value);
+  }
+
+  private static boolean isChange(MarketImport.Value value) {
     return value.result() == Result.ADDED || value.result() == Result.CHANGED;
   }
 

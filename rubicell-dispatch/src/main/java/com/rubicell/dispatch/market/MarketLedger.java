@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RulesetEntry;
@@ -18,6 +19,7 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
+import com.rubicell.protocol.Since;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.RulesetTimeline;
 import java.time.Instant;
@@ -48,6 +50,7 @@ public final class MarketLedger {
   private final RulesetTimeline timeline = new RulesetTimeline();
   private final Map<Integer, RegionMarket> marketByRegion = new TreeMap<>();
   private final Map<Long, SystemPriceState> systemPriceByPeriod = new TreeMap<>();
+  private final ImportHistory imports = new ImportHistory();
 
   /** Periods whose prices precede a snapshot of the first release, which did not keep them. */
   private final TreeSet<Long> unknownPricePeriods = new TreeSet<>();
@@ -62,9 +65,10 @@ public final class MarketLedger {
   public record Snapshot(
       List<RegionSnapshot> regions,
       List<SystemPriceState> systemPrices,
-      List<Long> unknownPricePeriods) {
+      List<Long> unknownPricePeriods,
+      @Since(6) List<MarketImportRecord> importRecords) {
     public static Snapshot createEmpty(List<Long> unknownPricePeriods) {
-      return new Snapshot(List.of(), List.of(), unknownPricePeriods);
+      return new Snapshot(List.of(), List.of(), unknownPricePeriods, List.of());
     }
   }
 
@@ -81,6 +85,7 @@ public final class MarketLedger {
             region -> marketByRegion.put(region.regionIndex(), new RegionMarket(region.market())));
     snapshot.systemPrices().forEach(state -> systemPriceByPeriod.put(state.period(), state));
     unknownPricePeriods.addAll(snapshot.unknownPricePeriods());
+    snapshot.importRecords().forEach(imports::addRecord);
   }
 
   public Snapshot captureSnapshot() {
@@ -89,7 +94,8 @@ public final class MarketLedger {
             .map(entry -> new RegionSnapshot(entry.getKey(), entry.getValue().captureSnapshot()))
             .toList(),
         List.copyOf(systemPriceByPeriod.values()),
-        List.copyOf(unknownPricePeriods));
+        List.copyOf(unknownPricePeriods),
+        imports.captureSnapshot());
   }
 
   MarketLedger copy() {
@@ -144,6 +150,7 @@ public final class MarketLedger {
           systemPriceByPeriod.put(
               period,
               new SystemPriceState(period, getSystemPrice(period).price(), createdAtMillis));
+      case MarketImportRecord record -> imports.addRecord(record);
       case Seal seal -> removePeriodsBefore(seal.lastClosedPeriod() + 1);
       default -> findPricedInstruction(entry).ifPresent(this::markCovered);
     }
@@ -292,6 +299,10 @@ public final class MarketLedger {
     return marketByRegion.getOrDefault(regionIndex, emptyMarket);
   }
 
+  ImportHistory getImports() {
+    return imports;
+  }
+
   SystemPriceState getSystemPrice(long period) {
     return systemPriceByPeriod.getOrDefault(
         period, new SystemPriceState(period, Optional.empty(), Long.MIN_VALUE));
@@ -300,6 +311,7 @@ public final class MarketLedger {
   void removePeriodsBefore(long period) {
     marketByRegion.values().forEach(region -> region.removePeriodsBefore(period));
     unknownPricePeriods.headSet(period).clear();
+    imports.removeExpiredRecords(period);
   }
 
   private RegionMarket getOrAddRegion(int regionIndex) {

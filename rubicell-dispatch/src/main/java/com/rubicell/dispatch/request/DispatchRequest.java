@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
+import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.Since;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,12 +110,19 @@ public sealed interface DispatchRequest
   record StagePartWithoutHubs(FleetImportPart part) implements Command {}
 
   /**
-   * As an {@link Append} of a market entry, but only if its results are {@code expectedValues}.
-   * Otherwise the reply is a {@linkplain MarketImport#isPreview preview}.
+   * As an {@link Append} of a market entry. The reply includes the changes of earlier commands with
+   * the same {@code importId} and period.
    */
   @Since(3)
-  record ImportMarketValues(DispatchEntry proposal, List<MarketImport.Value> expectedValues)
-      implements Command {}
+  record ImportMarketValues(
+      DispatchEntry proposal,
+      @RemovedIn(6) List<MarketImport.Value> expectedValues,
+      @Since(6) long importId)
+      implements Command {
+    public ImportMarketValues(DispatchEntry proposal, long importId) {
+      this(proposal, List.of(), importId);
+    }
+  }
 
   /** What {@link ChangeBatteries} does. */
   enum BatteryAction {

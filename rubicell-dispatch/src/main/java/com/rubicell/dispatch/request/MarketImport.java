@@ -8,12 +8,6 @@ import java.util.List;
 public record MarketImport(long index, long period, List<Value> values)
     implements DispatchReply.CommandResult {
   public static final int NO_REGION = -1;
-  public static final long PREVIEW_INDEX = -1;
-
-  /** Returns whether the leader journaled nothing, and the values are only what it would do. */
-  public boolean isPreview() {
-    return index == PREVIEW_INDEX;
-  }
 
   /** Whether the period now has the proposed value and, if not, why. */
   public enum Result {

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The fleet file format. {@code initial_soc_wh} (default: half the capacity), {@code link_rtt_ms}
@@ -66,8 +67,15 @@ public final class FleetCsv {
     return CsvReader.hasColumn(content, REQUIRED_COLUMNS, "hub_id");
   }
 
+  /** Returns what an administrator should check about the {@code rows} of {@code content}. */
+  public static List<String> listWarnings(List<FleetRow> rows, byte[] content) {
+    return Stream.of(findUnitWarning(rows), CsvReader.findTruncationWarning(content))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
   /** Describes values that are valid for a test rig, but more likely to be in the wrong unit. */
-  public static List<String> listWarnings(List<FleetRow> rows) {
+  private static Optional<String> findUnitWarning(List<FleetRow> rows) {
     List<FleetRow> suspectRows =
         rows.stream()
             .filter(
@@ -76,10 +84,10 @@ public final class FleetCsv {
                         <= (long) row.maxDischargeWatts() * MIN_PLAUSIBLE_DURATION_SECONDS)
             .toList();
     if (suspectRows.isEmpty()) {
-      return List.of();
+      return Optional.empty();
     }
     FleetRow first = suspectRows.getFirst();
-    return List.of(
+    return Optional.of(
         "capacity_wh is in watt-hours, but seems to hold kilowatt-hours in "
             + suspectRows.size()
             + " of the rows; "

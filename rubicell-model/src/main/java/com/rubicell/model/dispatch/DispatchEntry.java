@@ -64,7 +64,8 @@ public sealed interface DispatchEntry
         BidOfferLadders,
         MeasuredBaseline,
         OfflineBatteries,
-        CarriedLadders {
+        CarriedLadders,
+        MarketImportRecord {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

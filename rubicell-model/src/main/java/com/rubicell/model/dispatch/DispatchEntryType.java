@@ -63,6 +63,7 @@ public enum DispatchEntryType {
   FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class),
   EXCLUSION_BY_ID(63, ExclusionById.class),
   CARRIED_LADDERS(82, CarriedLadders.class),
+  MARKET_IMPORT_RECORD(85, MarketImportRecord.class),
   CARRIED_PRICES(53, CarriedPrices.class),
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
 

@@ -90,8 +90,9 @@ final class CsvReaderTest {
     byte[] content = (HEADER + ROW + "b-2,north,0,5000,13").getBytes(UTF_8);
     assertEquals(
         List.of(
-            "capacity_wh is in watt-hours, but seems to hold kilowatt-hours in 1 of the rows; b-2 has 13 Wh for 5000 W"),
-        FleetCsv.listWarnings(FleetCsv.parse("fleet.csv", content)));
+            "capacity_wh is in watt-hours, but seems to hold kilowatt-hours in 1 of the rows; b-2 has 13 Wh for 5000 W",
+            "the file has no final line end, so check that its last row is complete: b-2,north,0,5000,13"),
+        FleetCsv.listWarnings(FleetCsv.parse("fleet.csv", content), content));
   }
 
   @Test

@@ -55,7 +55,13 @@ final class SettlementPeriods {
     if (second < startSecond || second >= endSecond) {
       throw row.createError(
           START_TIME,
-"must lie in " + spanName + ", from " + Instant.ofEpochSecond(startSecond) + " to " + Instant.ofEpochSecond(endSecond) + " (a time without an offset is in UTC, so add +01:00 to British Summer Time)");
+          "must lie in "
+              + spanName
+              + ", from "
+              + Instant.ofEpochSecond(startSecond)
+              + " to "
+              + Instant.ofEpochSecond(endSecond)
+              + " (a time without an offset is in UTC, so add +01:00 to British Summer Time)");
     }
   }
 }

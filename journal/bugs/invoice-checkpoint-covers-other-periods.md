@@ -9,9 +9,9 @@
 **Fix.** `invoice` and both verifiers take the earlier invoice's periods as `--invoiced-periods FIRST-LAST`, and `invoice` prints that argument beside the checkpoint to store.
 Other periods have no previous revision. A first attempt had only changed the guide.
 
-**Still open.** Without the option the figure is still the total as of the seal. No program can do better: invoices of periods 0 to 2 and of 0 to 5 name the same checkpoint,
+**A limit.** Without the option the figure is still the total as of the seal. No program can do better: invoices of periods 0 to 2 and of 0 to 5 name the same checkpoint,
 so one later command line would need two answers. Refusing a bare checkpoint was rejected, because it would stop the released and correct uses: an invoice of the same periods, or of a month to date.
 
 **Cost.** One more value to store with an invoice.
 
-**Test.** `InvoiceCommandTest.countsOnlyInvoicedPeriodsAsPrevious`, and `SpanAuditTest.countsOnlyThePeriodsOfTheEarlierInvoiceAsInvoiced` for both verifiers. Its case without the option is expected to fail.
+**Test.** `InvoiceCommandTest.countsOnlyInvoicedPeriodsAsPrevious`, and `SpanAuditTest.countsOnlyThePeriodsOfTheEarlierInvoiceAsInvoiced` for both verifiers.

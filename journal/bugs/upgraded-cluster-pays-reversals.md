@@ -16,10 +16,9 @@ so an administrator who needs `/2` can publish it over the pending entry. A with
   an idle fleet profits is incomplete: a later cease, which cannot be refused, removes the non-delivery charge that made the reversal a loss.
 - Upgrading `/1`. There a newer instruction erases all later bookings, and operators' programs may rely on that. Under `/3` those bookings would run.
 
-**Remains.** Periods under `/1`, and `/2` periods up to the end of the instructions that were accepted before the upgrade. Both algorithms are frozen.
-So is a `/2` ruleset with a `tolerance_bp` of 10,000, which `/3` cannot express.
+**Later.** The leader now [leaves `/1` too](../measured-baseline.md#leaving-the-old-versions), and moves to the newest version. Only the periods of the instructions that were accepted before the upgrade keep a frozen algorithm.
 
 **Cost.** Auditors of such a cluster need a verifier that knows `/3`, and must pin the new digest, from the upgrade on.
 
 **Test.** `RulesetUpgradeTest`. On real processes, a cluster of `da58602` was upgraded with reversals booked: that period paid 389 pence under `/2`, and the same
-reversals in a later period paid 0. `SpanSettlementTest.paysAnIdleFleetNothingForReversalsWithinASecond` is expected to fail for `/1`.
+reversals in a later period paid 0.

@@ -71,7 +71,7 @@ class BaselineAudit:
         for period, claims in sorted(self._claims.items()):
             for claim in claims:
                 evidence = self._evidence[_get_measurement(claim)]
-                if evidence.was_instructed or int(claim["end_s"]) > (period + 1) * self._period_seconds:
+                if evidence.was_instructed or int(claim["end_s"]) + 2 > (period + 1) * self._period_seconds:
                     mismatches.append(claim)
                 elif evidence.missing_periods or not evidence.allowed_w:
                     unchecked.append(claim)

@@ -339,12 +339,18 @@ final class Auditor {
         baselineAudit.examineBundle(replay, bundle);
       }
     }
-    return claims.stream()
-        .filter(
-            claim ->
-                baselineAudit.judgeClaim(claim, statement.periodSeconds())
-                    == BaselineAudit.Verdict.MISMATCH)
-        .toList();
+    var mismatches = new ArrayList<BaselineAudit.Claim>();
+    for (BaselineAudit.Claim claim : claims) {
+      switch (baselineAudit.judgeClaim(claim, statement.periodSeconds())) {
+        case MATCH -> {}
+        case MISMATCH -> mismatches.add(claim);
+        case UNCHECKED ->
+            output.printf(
+                "No verified period has the readings of the baseline of region %s in period %s.%n",
+                claim.regionId(), claim.period());
+      }
+    }
+    return mismatches;
   }
 
   private void saveHistory() throws IOException {

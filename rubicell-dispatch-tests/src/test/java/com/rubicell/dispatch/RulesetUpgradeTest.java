@@ -113,6 +113,21 @@ class RulesetUpgradeTest {
     assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.GbBalancing(3, 77, 9));
   }
 
+  @Test
+  void startsAlthoughTheDeskAlwaysHasABooking() {
+    bookings.bookNorth("first", 3 * PERIOD_SECONDS, 3 * PERIOD_SECONDS + 5, 1_000);
+    upgradeReplicas();
+    for (int period = 1; period <= 4; period++) {
+      bookings.runUntil(period * PERIOD_SECONDS + 1);
+      int startSecond = (period + 3) * PERIOD_SECONDS;
+      bookings.bookNorth("booking-" + period, startSecond, startSecond + 5, 1_000);
+    }
+
+    assertEquals(2, listRulesets().size());
+    assertLastRuleset(FIRST_PERIOD + 4, Ruleset.createDefault(5));
+    bookings.assertNorthPowerAt(4 * PERIOD_SECONDS + 3, 1_000);
+  }
+
   private void upgradeReplicas() {
     cluster.firstAlgorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
     cluster.getReplicas().forEach(cluster::restartReplica);

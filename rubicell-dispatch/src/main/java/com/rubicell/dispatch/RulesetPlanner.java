@@ -185,7 +185,8 @@ final class RulesetPlanner {
     if (lastFixedPeriod.isPresent()) {
       throw new IllegalArgumentException(
           "the ruleset of a period cannot change once an accepted instruction covers it, and instructions cover the periods before "
-              + Instant.ofEpochMilli(state.getPeriodStartMillis(lastFixedPeriod.getAsLong() + 1)));
+              + Instant.ofEpochMilli(state.getPeriodStartMillis(lastFixedPeriod.getAsLong() + 1))
+              + "; a ruleset that is published without a start applies from then");
     }
     long period =
         change instanceof RulesetEntry entry

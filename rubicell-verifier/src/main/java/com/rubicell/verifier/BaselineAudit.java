@@ -144,7 +144,8 @@ public final class BaselineAudit {
 
   public Verdict judgeClaim(Claim claim, int periodSeconds) {
     Evidence evidence = getEvidence(toMeasurement(claim));
-    if (evidence.wasInstructed || claim.endS() > (claim.period() + 1) * periodSeconds) {
+    if (evidence.wasInstructed
+        || claim.endS() + TELEMETRY_AGE_SECONDS > (claim.period() + 1) * periodSeconds) {
       return Verdict.MISMATCH;
     }
     if (!evidence.missingPeriods.isEmpty()

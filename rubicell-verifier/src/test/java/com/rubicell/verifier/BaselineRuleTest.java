@@ -194,6 +194,7 @@ class BaselineRuleTest {
     "2101, 20, 0, Baseline mismatch",
     "0, 20, 3, Baseline mismatch",
     "2000, 55, 1, Baseline mismatch",
+    "2000, 1789, 0, Baseline mismatch",
     "2000, 200, 1, readings are in no bundle",
     "2000, -100, 0, readings are in no bundle"
   })

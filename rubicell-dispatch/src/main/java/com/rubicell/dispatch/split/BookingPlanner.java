@@ -35,7 +35,6 @@ public final class BookingPlanner {
   private final Fleet fleet;
   private final Schedule schedule;
   private final IntFunction<ChargeOverrun> overrunSource;
-  private final boolean hasSpanRule;
   private final long transferMillis;
   private final long timeMillis;
   private final Map<Integer, EnergyProjection> projectionByRegion = new TreeMap<>();
@@ -47,7 +46,6 @@ public final class BookingPlanner {
       IntFunction<ChargeOverrun> overrunSource,
       long timeMillis) {
     fleet = state.getFleet();
-    hasSpanRule = state.isSpanRuleInForce(timeMillis);
     transferMillis =
         fleet.findTransferPeriod().stream()
             .map(state::getPeriodStartMillis)
@@ -167,10 +165,7 @@ public final class BookingPlanner {
   private long computeCapacityWatts(
       EnergyProjection projection, Direction direction, Span span, long fullPowerMillis) {
     return projection.computeCapacityWatts(
-        direction,
-        span,
-        (int) fullPowerMillis,
-        hasSpanRule ? span.endMillis() : Span.INFINITE_MILLIS);
+        direction, span, (int) fullPowerMillis, span.endMillis());
   }
 
   /**

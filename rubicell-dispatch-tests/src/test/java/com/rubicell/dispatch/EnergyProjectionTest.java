@@ -14,7 +14,6 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -163,14 +162,11 @@ class EnergyProjectionTest {
     Profile north = fetchLastLevel("north");
     Profile south = fetchLastLevel("south");
     long crossingMillis = 8_000L * HOUR;
-    KnownIssue.expectFailure(
-        "on a ramp through 0 W over unequally charged regions, some export while others import",
-        () ->
-            assertEquals(
+    assertEquals(
                 0,
                 (double) Math.abs(north.computeWatts(crossingMillis))
                     + Math.abs(south.computeWatts(crossingMillis)),
-                10.0));
+                10.0);
   }
 
   @Test
@@ -187,22 +183,19 @@ class EnergyProjectionTest {
     assertTrue(wattHours <= 3 * 14_000 + 0.9 * 12_000, "wattHours=" + wattHours);
   }
 
-  @Test
-  void refusalOfRampThroughZeroNamesTheGreatestAcceptedPower() {
-    connectBatteries("north", 0, 10, 8_000);
-    connectBatteries("south", 0, 10, 7_000);
-    long watts = 1_000_000;
-    for (int attempt = 0; attempt < 2; attempt++) {
-      if (cluster.submitRequest(createRamp(watts, /* isBooking= */ true))
-          instanceof DispatchReply.Refused refused) {
-        watts = Math.abs(refused.availableWatts());
-      }
-    }
+  @ParameterizedTest
+  @CsvSource({"8000, 7000", "12000, 4000", "10000, 6000", "15000, 1000"})
+  void refusalOfRampThroughZeroNamesTheGreatestAcceptedPower(
+      int northWattHours, int southWattHours) {
+    connectBatteries("north", 0, 10, northWattHours);
+    connectBatteries("south", 0, 10, southWattHours);
     DispatchReply.Outcome outcome =
-        cluster.submitRequest(createRamp(watts + 20, /* isBooking= */ true));
-    KnownIssue.expectFailure(
-        "available_w of a ramp through 0 W can be below the most that would be accepted",
-        () -> assertInstanceOf(DispatchReply.Refused.class, outcome));
+        cluster.submitRequest(createRamp(1_000_000, /* isBooking= */ true));
+    long watts = Math.abs(assertInstanceOf(DispatchReply.Refused.class, outcome).availableWatts());
+    assertInstanceOf(
+        DispatchReply.Refused.class,
+        cluster.submitRequest(createRamp(watts + 1, /* isBooking= */ true)));
+    cluster.requireAccepted(createRamp(watts, /* isBooking= */ true));
   }
 
   @Test

@@ -99,14 +99,14 @@ public final class BookingPlanner {
     Optional<Splitter.Infeasible> infeasible =
         RegionShares.divideProfile(
             profile,
-            (direction, durationsMillis) -> {
+            (direction, durationMillis) -> {
               long[] watts = new long[regionIndexes.length];
               loop.runIterations(
                   watts.length,
                   i ->
                       watts[i] =
                           computeCapacityWatts(
-                              projections.get(i), direction, span, durationsMillis[i]));
+                              projections.get(i), direction, span, durationMillis));
               return watts;
             },
             levelWatts);

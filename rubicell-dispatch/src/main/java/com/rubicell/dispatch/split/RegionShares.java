@@ -4,151 +4,128 @@ import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.split.Splitter.Infeasible;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Divides each direction of a profile among regions, pro rata to their capacities. A region whose
- * shares of the two directions differ passes 0 W at another time than the profile, and so needs
- * more than its share of the energy in one of them.
+ * Divides a profile among regions, pro rata to their capacities. A region whose shares of the two
+ * directions differ passes 0 W at another time than the profile, and meanwhile works against the
+ * others. So a ramp through 0 W gets equal shares in both directions if those fit.
  */
 public final class RegionShares {
-  /** Rounding a region's level changes its duration by less than 1/256, unless it is tiny. */
-  private static final int ROUNDING_DIVISOR = 256;
-
   /** Computes capacities. The levels fit the last result for each direction. */
   public interface CapacitySource {
-    /** Returns the magnitude of the power that each region can hold for its duration. */
-    long[] computeWatts(Direction direction, long[] durationsMillis);
+    /** Returns the magnitude of the power that each region can hold for a duration. */
+    long[] computeWatts(Direction direction, long durationMillis);
   }
 
-  private final Profile profile;
-  private final CapacitySource source;
-  private final long[][] levelWatts;
+  /** The profile's peak in one direction, and what each region can give to it. */
+  private record Supply(
+      Direction direction, long peakWatts, long durationMillis, long[] regionWatts) {
+    long sumWatts() {
+      return Arrays.stream(regionWatts).sum();
+    }
 
-  private RegionShares(Profile profile, CapacitySource source, long[][] levelWatts) {
-    this.profile = profile;
-    this.source = source;
-    this.levelWatts = levelWatts;
+    /** Returns the available part of the peak, in units of 2^-62. */
+    long computeCoverage() {
+      return Proportions.scaleValue(Math.min(sumWatts(), peakWatts), 1L << 62, peakWatts);
+    }
+
+    /** Limits each region to the part of this peak that it can give to that of {@code other}. */
+    Supply limitTo(Supply other) {
+      long[] watts = new long[regionWatts.length];
+      Arrays.setAll(
+          watts,
+          i ->
+              Math.min(
+                  regionWatts[i],
+                  Proportions.scaleValue(
+                      Math.min(other.regionWatts[i], other.peakWatts << 16),
+                      peakWatts,
+                      other.peakWatts)));
+      return new Supply(direction, peakWatts, durationMillis, watts);
+    }
   }
 
-  /** Writes the levels to {@code levelWatts[region][point]}. They are invalid after a refusal. */
+  private RegionShares() {}
+
+  /** Writes the levels to {@code levelWatts[region][point]}, unless it returns a refusal. */
   public static Optional<Infeasible> divideProfile(
       Profile profile, CapacitySource source, long[][] levelWatts) {
-    var shares = new RegionShares(profile, source, levelWatts);
-    Optional<Infeasible> refusal = shares.divideProRata(/* countsWholeRamps= */ false);
-    if (levelWatts.length == 1 || profile.divideAtZero().watts().length == profile.watts().length) {
-      return refusal;
+    List<Supply> supplies = listSupplies(profile, source, /* countsWholeRamps= */ false);
+    if (levelWatts.length > 1 && profile.divideAtZero().watts().length > profile.watts().length) {
+      // The greater peak gives the finer unit.
+      supplies.sort(Comparator.comparingLong(Supply::peakWatts));
+      Supply common = supplies.getLast().limitTo(supplies.getFirst());
+      if (common.sumWatts() >= common.peakWatts()) {
+        for (Direction direction : Direction.values()) {
+          writeLevels(profile, direction, common.regionWatts(), levelWatts);
+        }
+        return Optional.empty();
+      }
+      supplies = listSupplies(profile, source, /* countsWholeRamps= */ true);
+      if (supplies.stream().anyMatch(each -> each.computeCoverage() < common.computeCoverage())) {
+        return findRefusal(List.of(common));
+      }
     }
-    for (Direction direction : Direction.values()) {
-      refusal = selectStricter(refusal, shares.checkRegionLevels(direction));
-    }
+    Optional<Infeasible> refusal = findRefusal(supplies);
     if (refusal.isEmpty()) {
-      return refusal;
+      supplies.forEach(each -> writeLevels(profile, each.direction(), each.regionWatts(), levelWatts));
     }
-    Infeasible first = refusal.get();
-    return shares
-        .divideProRata(/* countsWholeRamps= */ true)
-        .map(second -> isStricter(second, first) ? first : second);
+    return refusal;
   }
 
   /**
    * @param countsWholeRamps whether a ramp through 0 W counts in each direction until its end,
    *     which bounds the energy of any shares
    */
-  private Optional<Infeasible> divideProRata(boolean countsWholeRamps) {
-    Optional<Infeasible> refusal = Optional.empty();
+  private static List<Supply> listSupplies(
+      Profile profile, CapacitySource source, boolean countsWholeRamps) {
+    List<Supply> supplies = new ArrayList<>();
     for (Direction direction : Direction.values()) {
       long peakWatts = profile.computePeakWatts(direction);
-      if (peakWatts == 0) {
-        continue;
+      if (peakWatts > 0) {
+        long[] watts =
+            countsWholeRamps
+                ? Arrays.stream(profile.watts())
+                    .map(value -> direction.getSign() * direction.getMagnitude(value))
+                    .toArray()
+                : profile.watts();
+        long millis =
+            new Profile(0, profile.offsetsMillis(), watts).computeFullPowerMillis(direction, 0);
+        supplies.add(
+            new Supply(direction, peakWatts, millis, source.computeWatts(direction, millis)));
       }
-      long[] durationsMillis = new long[levelWatts.length];
-      Arrays.fill(
-          durationsMillis,
-          computeDurationMillis(
-              countsWholeRamps
-                  ? Arrays.stream(profile.watts())
-                      .map(watts -> direction.getSign() * direction.getMagnitude(watts))
-                      .toArray()
-                  : profile.watts(),
-              direction));
-      long[] regionWatts = source.computeWatts(direction, durationsMillis);
-      long availableWatts = Arrays.stream(regionWatts).sum();
-      if (availableWatts < peakWatts && refusal.isEmpty()) {
-        refusal = Optional.of(createRefusal(direction, availableWatts, durationsMillis[0]));
-      }
-      for (int point = 0; point < profile.watts().length && availableWatts > 0; point++) {
-        long watts = direction.getMagnitude(profile.watts()[point]);
-        if (watts > 0) {
-          long[] shares = Proportions.divideTotal(watts, regionWatts);
-          for (int i = 0; i < shares.length; i++) {
-            levelWatts[i][point] = direction.getSign() * shares[i];
-          }
+    }
+    return supplies;
+  }
+
+  /** Names the direction of which the least part is available. */
+  private static Optional<Infeasible> findRefusal(List<Supply> supplies) {
+    return supplies.stream()
+        .filter(supply -> supply.sumWatts() < supply.peakWatts())
+        .min(Comparator.comparingLong(Supply::computeCoverage))
+        .map(
+            supply ->
+                new Infeasible(
+                    supply.direction().getSign() * supply.peakWatts(),
+                    supply.direction().getSign() * supply.sumWatts(),
+                    supply.durationMillis()));
+  }
+
+  private static void writeLevels(
+      Profile profile, Direction direction, long[] weights, long[][] levelWatts) {
+    for (int point = 0; point < profile.watts().length; point++) {
+      long watts = direction.getMagnitude(profile.watts()[point]);
+      if (watts > 0) {
+        long[] shares = Proportions.divideTotal(watts, weights);
+        for (int i = 0; i < shares.length; i++) {
+          levelWatts[i][point] = direction.getSign() * shares[i];
         }
       }
     }
-    return refusal;
-  }
-
-  /** Checks each level that lasts longer in {@code direction} than the profile does. */
-  private Optional<Infeasible> checkRegionLevels(Direction direction) {
-    // Rounding can put a region's peak at another point than the profile's.
-    long[] peakWatts =
-        Arrays.stream(levelWatts)
-            .mapToLong(watts -> createLevel(watts).computePeakWatts(direction))
-            .toArray();
-    long profileMillis = computeDurationMillis(profile.watts(), direction);
-    long[] durationsMillis = new long[levelWatts.length];
-    Arrays.setAll(
-        durationsMillis,
-        i -> {
-          long millis = peakWatts[i] == 0 ? 0 : computeDurationMillis(levelWatts[i], direction);
-          return millis > profileMillis + profileMillis / ROUNDING_DIVISOR ? millis : profileMillis;
-        });
-    long[] regionWatts = source.computeWatts(direction, durationsMillis);
-    Optional<Infeasible> refusal = Optional.empty();
-    for (int i = 0; i < regionWatts.length; i++) {
-      if (durationsMillis[i] > profileMillis && peakWatts[i] > regionWatts[i]) {
-        long watts =
-            Proportions.scaleValue(
-                profile.computePeakWatts(direction), regionWatts[i], peakWatts[i]);
-        refusal =
-            selectStricter(
-                refusal,
-                Optional.of(
-                    createRefusal(
-                        direction, watts - watts / ROUNDING_DIVISOR, durationsMillis[i])));
-      }
-    }
-    return refusal;
-  }
-
-  private long computeDurationMillis(long[] watts, Direction direction) {
-    return createLevel(watts).computeFullPowerMillis(direction, 0);
-  }
-
-  private Profile createLevel(long[] watts) {
-    return new Profile(0, profile.offsetsMillis(), watts);
-  }
-
-  private Infeasible createRefusal(Direction direction, long availableWatts, long durationMillis) {
-    return new Infeasible(
-        direction.getSign() * profile.computePeakWatts(direction),
-        direction.getSign() * availableWatts,
-        durationMillis);
-  }
-
-  private static Optional<Infeasible> selectStricter(
-      Optional<Infeasible> first, Optional<Infeasible> second) {
-    return first.isEmpty() || (second.isPresent() && isStricter(second.get(), first.get()))
-        ? second
-        : first;
-  }
-
-  /** Returns whether a smaller part of the requested power is available in {@code refusal}. */
-  private static boolean isStricter(Infeasible refusal, Infeasible other) {
-    return Proportions.scaleValue(1L << 62, refusal.availableWatts(), refusal.requestedWatts())
-        < Proportions.scaleValue(1L << 62, other.availableWatts(), other.requestedWatts());
   }
 }

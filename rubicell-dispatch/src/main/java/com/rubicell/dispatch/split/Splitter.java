@@ -111,7 +111,7 @@ public final class Splitter {
     Optional<Infeasible> infeasible =
         RegionShares.divideProfile(
             profile,
-            (direction, durationsMillis) -> {
+            (direction, durationMillis) -> {
               long[] regionWatts = new long[regionCount];
               loop.runIterations(
                   regionCount,
@@ -119,7 +119,7 @@ public final class Splitter {
                     Capacity capacity =
                         fleet
                             .getRegion(regionIndexes[i])
-                            .computeCapacity(direction, durationsMillis[i]);
+                            .computeCapacity(direction, durationMillis);
                     capacities[i][getCapacityIndex(direction.getSign())] = capacity;
                     regionWatts[i] = capacity.totalWatts();
                   });

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -190,18 +189,36 @@ public final class EnergyProjection {
     return 0;
   }
 
-  /**
-   * Returns the order that the splits must follow now, or nothing if every level is delivered after
-   * any split of the next {@code millis}.
-   */
-  public Optional<SplitOrder> findRequiredOrder(long millis) {
+  /** Returns the order of splits in which the schedule lacks the least energy. */
+  public SplitOrder getBestOrder() {
+    return getScheduledOutcome().order();
+  }
+
+  /** Returns whether no level lacks more in the best order than in {@code order}. */
+  public boolean isBestOrderNoWorseThan(SplitOrder order) {
     Outcome best = getScheduledOutcome();
-    List<Level> levels = schedule.getLevels(regionIndex);
+    return order == best.order()
+        || best.sumIncrease(followSchedule(presentEnergy.createCopy(), order)) == 0;
+  }
+
+  /** Returns whether every level is delivered if the splits follow an order only after a time. */
+  public boolean survivesAnySplit(long millis, SplitOrder order) {
     UsableEnergy energy = presentEnergy.createCopy();
     deductAnySplit(energy, regionIndex, timeMillis + millis, new Flow.Rows(0, stayingEnd));
-    return followFlows(energy, levels, listFlows(levels), best.order()).sumMissingJoules() > 0
-        ? Optional.of(best.order())
-        : Optional.empty();
+    return followSchedule(energy, order).sumMissingJoules() == 0;
+  }
+
+  /** Returns the index of the newest instruction in the schedule, or 0. */
+  public long findNewestIndex() {
+    return schedule.getLevels(regionIndex).stream()
+        .mapToLong(Level::instructionIndex)
+        .max()
+        .orElse(0);
+  }
+
+  private Outcome followSchedule(UsableEnergy energy, SplitOrder order) {
+    List<Level> levels = schedule.getLevels(regionIndex);
+    return followFlows(energy, levels, listFlows(levels), order);
   }
 
   /** Deducts the most that the levels of a region can take from each of {@code rows}. */

@@ -303,7 +303,7 @@ public final class ResplitPlanner {
     if (isDue || !isSteady) {
       runByRegion.put(regionIndex, new SteadyRun(sign, timeMillis));
     }
-    return isDue && isSteady;
+    return (isDue && isSteady) || splitter.needsEarlyRotation(regionIndex, timeMillis);
   }
 
   /** Returns whether any battery changed. */

@@ -6,7 +6,6 @@ import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Region;
-import com.rubicell.dispatch.fleet.SplitOrder;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.DictionaryEncoder;
@@ -22,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides profiles among regions, pro rata to capacity, and among their batteries, during one
@@ -44,7 +42,7 @@ public final class Splitter {
   private final DispatchState state;
   private final ParallelLoop parallelLoop;
   private final IntFunction<List<LearnedLimit>> learnedLimitSource;
-  private final LongFunction<BookingPlanner> plannerSource;
+  private final BookingGuard bookings;
   private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
 
   /** A region's latest split, which may not be applied yet, and when its last two levels began. */
@@ -58,12 +56,6 @@ public final class Splitter {
     /** Fixed when a level begins, because its trim covers the limits that are learned later. */
     private List<LearnedLimit> learnedLimits = List.of();
 
-    /** Present while the region follows or has a booking. */
-    private @Nullable BookingReserve reserve;
-
-    /** What the bookings needed at the last rotation, or when a booking started. */
-    private Optional<SplitOrder> order = Optional.empty();
-
     boolean isFrequent(long timeMillis) {
       return timeMillis - previousLevelMillis < FREQUENT_INTERVAL_MILLIS;
     }
@@ -75,7 +67,7 @@ public final class Splitter {
       ParallelLoop parallelLoop,
       IntFunction<List<LearnedLimit>> learnedLimitSource,
       LongFunction<BookingPlanner> plannerSource) {
-    this.plannerSource = plannerSource;
+    bookings = new BookingGuard(state, plannerSource);
     this.learnedLimitSource = learnedLimitSource;
     this.state = state;
     this.parallelLoop = parallelLoop;
@@ -129,6 +121,7 @@ public final class Splitter {
     if (infeasible.isPresent()) {
       return infeasible.get();
     }
+    bookings.recordInstruction(regionIndexes, profile.startMillis());
     RegionSplit[] splits = new RegionSplit[regionCount];
     List<RegionHistory> histories =
         Arrays.stream(regionIndexes)
@@ -159,8 +152,7 @@ public final class Splitter {
     int regionIndex = accepted.regionIndex();
     Profile level = accepted.profile().addTrim(trimThousandths);
     Region region = state.getFleet().getRegion(regionIndex);
-    BookingReserve reserve = updateReserve(accepted, startIndex, cause, timeMillis);
-    Optional<SplitOrder> order = getHistory(regionIndex).order;
+    boolean isOrdered = bookings.prepareResplit(accepted, startIndex, cause, timeMillis);
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] limitWatts = new long[capacities.length];
     for (Direction direction : Direction.values()) {
@@ -171,7 +163,7 @@ public final class Splitter {
       long peakWatts = level.watts()[peakIndex];
       long fullPowerMillis = level.computeFullPowerMillis(direction, timeMillis);
       Capacity capacity;
-      if (reserve == null || order.isEmpty()) {
+      if (!isOrdered) {
         capacity =
             selectCapacity(
                 region, direction, Math.abs(peakWatts), fullPowerMillis, startIndex, cause);
@@ -182,7 +174,7 @@ public final class Splitter {
         // A correction keeps the present setpoints, which are in that order.
         if (cause != Cause.CORRECTION) {
           capacity =
-              reserve.applyOrder(capacity, order.get(), Math.abs(peakWatts), fullPowerMillis);
+              bookings.applyOrder(regionIndex, capacity, Math.abs(peakWatts), fullPowerMillis);
         }
       }
       capacities[getCapacityIndex(peakWatts)] = capacity;
@@ -240,32 +232,13 @@ public final class Splitter {
     return cause == Cause.NEW_LEVEL ? capacity.reduceTowards(sureCapacity, peakWatts) : capacity;
   }
 
-  /** Brings the region's reserve and order up to date, and returns the reserve if it has one. */
-  private @Nullable BookingReserve updateReserve(
-      Schedule.Level level, long startIndex, Cause cause, long timeMillis) {
-    int regionIndex = level.regionIndex();
-    RegionHistory history = getHistory(regionIndex);
-    BookingPlanner planner = plannerSource.apply(timeMillis);
-    // An instruction for now has its first setpoints in its own entry.
-    if (startIndex == level.instructionIndex() && !planner.hasBooking(regionIndex)) {
-      history.reserve = null;
-      return null;
-    }
-    BookingReserve reserve =
-        Objects.requireNonNullElseGet(
-            history.reserve, () -> new BookingReserve(state.getFleet().getRegion(regionIndex)));
-    history.reserve = reserve;
-    state
-        .getSchedule()
-        .findAssignment(regionIndex)
-        .ifPresent(assignment -> reserve.followSetpoints(assignment, timeMillis));
-    reserve.applyChargeLevels(timeMillis);
-    if (cause != Cause.CORRECTION) {
-      // The next rotation decides again. It may be late, or follow a reversal.
-      history.order =
-          planner.getProjection(regionIndex).findRequiredOrder(2 * Rotation.INTERVAL_MILLIS);
-    }
-    return reserve;
+  /**
+   * Returns whether bookings need an early rotation of an instruction for now, whose own split
+   * ignored them. Frequent instructions wait for the regular one, because it changes most setpoints.
+   */
+  boolean needsEarlyRotation(int regionIndex, long timeMillis) {
+    return !getHistory(regionIndex).isFrequent(timeMillis)
+        && bookings.checkInstruction(regionIndex, timeMillis);
   }
 
   private static int getCapacityIndex(long watts) {

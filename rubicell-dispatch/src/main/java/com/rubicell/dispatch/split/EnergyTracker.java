@@ -11,15 +11,14 @@ import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
- * Limits one region's re-splits to the batteries that its bookings can spare.
- *
- * <p>The journal shows a whole charge level less as soon as a battery leaves one. An order by those
- * figures would drain the wrong batteries, so this follows each one's energy within its level from
- * its setpoints. A new leader starts again from the levels.
+ * Follows the energy of each battery of a region within its charge level, from its setpoints. The
+ * journal shows a whole level less as soon as a battery leaves one, and an order by those figures
+ * would drain the wrong batteries. A new leader starts again from the levels.
  */
-final class BookingReserve {
+final class EnergyTracker {
   private final Region region;
 
   /** The energy that each battery is sure to have at {@link #sampleMillis}, by direction. */
@@ -27,14 +26,38 @@ final class BookingReserve {
 
   private long sampleMillis;
 
-  BookingReserve(Region region) {
+  /** The states at {@link #sampleMillis}, until the first advance reads them. */
+  private byte[] initialStates;
+
+  /** It only copies the states, so that an instruction for now does not wait. */
+  EnergyTracker(Region region, long timeMillis) {
     this.region = region;
+    sampleMillis = timeMillis;
+    initialStates = Arrays.copyOf(region.getStates(), region.getOffsetCount());
   }
 
-  /** Follows the setpoints of {@code assignment}, which are the latest, up to a time. */
-  void followSetpoints(Schedule.Assignment assignment, long timeMillis) {
+  long getSampleMillis() {
+    return sampleMillis;
+  }
+
+  /** Follows the region's latest setpoints from the last sample up to a time. */
+  void advanceTo(long timeMillis, Optional<Schedule.Assignment> assignment) {
+    if (initialStates.length > 0) {
+      applyChargeLevels(initialStates, initialStates.length);
+      initialStates = new byte[0];
+    }
+    assignment.ifPresent(latest -> followSetpoints(latest, timeMillis));
+    applyChargeLevels(region.getStates(), region.getOffsetCount());
+    sampleMillis = timeMillis;
+  }
+
+  private void followSetpoints(Schedule.Assignment assignment, long timeMillis) {
     Profile profile = assignment.profile();
     long fromMillis = Math.max(sampleMillis, assignment.timeMillis());
+    if (fromMillis > sampleMillis) {
+      // These stand for the setpoints of the instructions that they have replaced since.
+      moveEnergy(assignment.split().decodeSetpoints(0), fromMillis - sampleMillis);
+    }
     for (int point = 0; point + 1 < profile.watts().length; point++) {
       long segmentStartMillis = profile.startMillis() + profile.offsetsMillis()[point];
       long segmentEndMillis = profile.startMillis() + profile.offsetsMillis()[point + 1];
@@ -53,13 +76,12 @@ final class BookingReserve {
   }
 
   /** Corrects each battery's energy to the range of its journaled charge level. */
-  void applyChargeLevels(long timeMillis) {
-    sampleMillis = timeMillis;
+  private void applyChargeLevels(byte[] states, int offsetCount) {
     for (Direction direction : Direction.values()) {
       long[] previous = joules[direction.ordinal()];
-      long[] present = Arrays.copyOf(previous, region.getOffsetCount());
+      long[] present = Arrays.copyOf(previous, offsetCount);
       for (int offset = 0; offset < present.length; offset++) {
-        int level = RegionAvailability.getChargeLevel(region.getStates()[offset]);
+        int level = RegionAvailability.getChargeLevel(states[offset]);
         int wattHours = region.getCapacityWattHours(offset);
         long minJoules = UsableEnergy.computeJoules(direction, level, wattHours);
         long maxJoules =

@@ -192,6 +192,27 @@ class BookedEnergyTest {
     assertTrue(fixture.getNowMillis() - startMillis >= 8);
   }
 
+  /** The projections of the first region take a whole task. */
+  @Test
+  void statesInstructedPowerAtTheTimeOfAnAnswerThatTakesSeveralTasks() {
+    for (int i = 0; i < 1_000; i++) {
+      fixture.bookNorth("b" + i, 7_200 + 100 * i, 7_300 + 100 * i, i % 2 == 0 ? 1_000 : -1_000);
+    }
+    int startSecond = (int) ((fixture.getNowMillis() - fixture.originMillis) / 1000) + 1;
+    var ramp = new ProfilePoints(new int[] {0, 50_000}, new long[] {0, 50_000});
+    cluster.requireAccepted(fixture.createRequest("ramp", startSecond, ramp, "north"));
+    fixture.runUntil(startSecond + 1);
+    long queryMillis = fixture.getNowMillis();
+    DispatchReply.FleetStatus status =
+        cluster.runQuery(
+            new DispatchRequest.GetFleet(6_000, Optional.of(fixture.originMillis + 600_000)),
+            DispatchReply.FleetStatus.class);
+    assertTrue(status.timeMillis() - queryMillis >= 9, "the query took one task");
+    assertEquals(
+        status.timeMillis() - fixture.originMillis - 1000L * startSecond,
+        status.regions().getFirst().instructedWatts());
+  }
+
   @Test
   void answersAQueryDuringABatchOfAmendments() {
     // The blocks book nearly all energy, so each amendment needs several projections.

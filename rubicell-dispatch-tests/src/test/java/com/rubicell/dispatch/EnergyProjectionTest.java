@@ -163,10 +163,10 @@ class EnergyProjectionTest {
     Profile south = fetchLastLevel("south");
     long crossingMillis = 8_000L * HOUR;
     assertEquals(
-                0,
-                (double) Math.abs(north.computeWatts(crossingMillis))
-                    + Math.abs(south.computeWatts(crossingMillis)),
-                10.0);
+        0,
+        (double) Math.abs(north.computeWatts(crossingMillis))
+            + Math.abs(south.computeWatts(crossingMillis)),
+        10.0);
   }
 
   @Test

@@ -12,8 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -122,7 +122,8 @@ class RandomBookingTest {
               instanceof DispatchReply.Accepted accepted) {
         bookingByStart.put(
             block.startSecond(),
-            new Booking(block.startSecond(), block.endSecond(), block.watts() * watts, accepted.index()));
+            new Booking(
+                block.startSecond(), block.endSecond(), block.watts() * watts, accepted.index()));
       }
     }
 

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -66,6 +67,8 @@ public final class QueryProcessor {
   /** Those that the present query has used. */
   private final List<BookingPlanner> planners = new ArrayList<>();
 
+  private record RegionCapacity(long exportWatts, long importWatts) {}
+
   private final class PacedQueue {
     private final FairQueryQueue queue = new FairQueryQueue();
     private boolean isPausing;
@@ -89,23 +92,22 @@ public final class QueryProcessor {
           });
     }
 
-    /** Adds the next regions to {@code regions}. The pauses between its tasks are shorter. */
+    /** Adds the next regions to {@code capacities}. The pauses between its tasks are shorter. */
     private long continueCapacityQuery(
         DispatchRequest.GetFleet query,
         List<Consumer<DispatchReply>> responders,
-        List<RegionStatus> regions) {
-      List<RegionTelemetry> telemetry = delivery.getRegionTelemetry();
-      while (regions.size() < telemetry.size()) {
+        List<RegionCapacity> capacities) {
+      while (capacities.size() < state.getRegionCount()) {
         long stepCount = BookingPlanner.countProjectionSteps(planners);
         if (stepCount >= MAX_PROJECTION_STEPS_PER_TASK) {
           planners.clear();
           long pauseNanos = stepCount * PAUSE_NANOS_PER_PROJECTION_STEP;
-          log.schedule(pauseNanos / 4, () -> continueCapacityQuery(query, responders, regions));
+          log.schedule(pauseNanos / 4, () -> continueCapacityQuery(query, responders, capacities));
           return pauseNanos;
         }
-        regions.add(describeRegion(telemetry.get(regions.size()), query, log.getTimeMillis()));
+        capacities.add(computeCapacity(capacities.size(), query));
       }
-      return answerQuery(query, createFleetStatus(regions), responders);
+      return answerQuery(query, describeFleet(capacities::get), responders);
     }
 
     /** Returns the length of the pause that follows. */
@@ -320,23 +322,27 @@ public final class QueryProcessor {
   }
 
   public DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
-    return createFleetStatus(
+    return describeFleet(regionIndex -> computeCapacity(regionIndex, query));
+  }
+
+  /** Everything but the capacities belongs to the reply's index and time. */
+  private DispatchReply.FleetStatus describeFleet(IntFunction<RegionCapacity> capacitySource) {
+    long timeMillis = log.getTimeMillis();
+    return new DispatchReply.FleetStatus(
+        log.getAppliedIndex(),
+        timeMillis,
+        state.getShardCount(),
+        seals.getLastSealNumber(),
         delivery.getRegionTelemetry().stream()
-            .map(telemetry -> describeRegion(telemetry, query, log.getTimeMillis()))
+            .map(
+                telemetry ->
+                    describeRegion(
+                        telemetry, capacitySource.apply(telemetry.regionIndex()), timeMillis))
             .toList());
   }
 
-  private DispatchReply.FleetStatus createFleetStatus(List<RegionStatus> regions) {
-    return new DispatchReply.FleetStatus(
-        log.getAppliedIndex(),
-        log.getTimeMillis(),
-        state.getShardCount(),
-        seals.getLastSealNumber(),
-        regions);
-  }
-
   private RegionStatus describeRegion(
-      RegionTelemetry telemetry, DispatchRequest.GetFleet query, long timeMillis) {
+      RegionTelemetry telemetry, RegionCapacity capacity, long timeMillis) {
     int regionIndex = telemetry.regionIndex();
     Region region = state.getFleet().getRegion(regionIndex);
     int[] counts = region.countByState();
@@ -358,13 +364,20 @@ public final class QueryProcessor {
         counts[RegionAvailability.CLOCK_SKEW],
         counts[RegionAvailability.IDENTITY_CONFLICT],
         region.countExcluded(),
-        computeCapacityWatts(regionIndex, Direction.EXPORT, query, timeMillis),
-        computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis),
+        capacity.exportWatts(),
+        capacity.importWatts(),
         instructionIndex,
         instructedWatts,
         shortfallWatts,
         telemetry.meteredWatts(),
         telemetry.reportingBatteryCount());
+  }
+
+  private RegionCapacity computeCapacity(int regionIndex, DispatchRequest.GetFleet query) {
+    long timeMillis = log.getTimeMillis();
+    return new RegionCapacity(
+        computeCapacityWatts(regionIndex, Direction.EXPORT, query, timeMillis),
+        computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis));
   }
 
   private long computeCapacityWatts(

@@ -96,7 +96,8 @@ final class BookingGuard {
   private RegionPlan getOrCreatePlan(int regionIndex, long timeMillis) {
     return planByRegion.computeIfAbsent(
         regionIndex,
-        _ -> new RegionPlan(new EnergyTracker(state.getFleet().getRegion(regionIndex), timeMillis)));
+        _ ->
+            new RegionPlan(new EnergyTracker(state.getFleet().getRegion(regionIndex), timeMillis)));
   }
 
   /**

@@ -73,7 +73,8 @@ public final class RegionShares {
     }
     Optional<Infeasible> refusal = findRefusal(supplies);
     if (refusal.isEmpty()) {
-      supplies.forEach(each -> writeLevels(profile, each.direction(), each.regionWatts(), levelWatts));
+      supplies.forEach(
+          each -> writeLevels(profile, each.direction(), each.regionWatts(), levelWatts));
     }
     return refusal;
   }

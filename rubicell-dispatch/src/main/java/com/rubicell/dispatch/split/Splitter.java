@@ -234,7 +234,8 @@ public final class Splitter {
 
   /**
    * Returns whether bookings need an early rotation of an instruction for now, whose own split
-   * ignored them. Frequent instructions wait for the regular one, because it changes most setpoints.
+   * ignored them. Frequent instructions wait for the regular one, because it changes most
+   * setpoints.
    */
   boolean needsEarlyRotation(int regionIndex, long timeMillis) {
     return !getHistory(regionIndex).isFrequent(timeMillis)

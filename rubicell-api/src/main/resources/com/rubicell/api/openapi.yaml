@@ -808,7 +808,7 @@ components:
         sha256: {$ref: "#/components/schemas/Digest"}
     Region:
       type: object
-      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, metered_w, reporting_count]
+      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, excess_w, metered_w, reporting_count]
       properties:
         region_id: {$ref: "#/components/schemas/Id"}
         battery_count: {type: integer}
@@ -824,6 +824,7 @@ components:
         instruction_index: {type: integer, format: int64}
         instructed_w: {type: integer, format: int64}
         shortfall_w: {type: integer, format: int64}
+        excess_w: {type: integer, format: int64}
         metered_w: {type: integer, format: int64}
         reporting_count: {type: integer, description: "The batteries that metered_w covers. If it is 0, the region's power is not known."}
     Battery:

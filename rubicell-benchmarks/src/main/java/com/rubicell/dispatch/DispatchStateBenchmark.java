@@ -9,6 +9,7 @@ import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
+import com.rubicell.dispatch.split.Correction;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.SplitPolicy;
 import com.rubicell.dispatch.split.Splitter;
@@ -218,7 +219,7 @@ public final class DispatchStateBenchmark {
 
   private static Splitter createSplitter(DispatchState state, ParallelLoop loop) {
     return new Splitter(
-        state, loop, _ -> List.of(), _ -> createPlanner(state, state.getSchedule()));
+        state, loop, (_, _, _) -> Correction.NONE, _ -> createPlanner(state, state.getSchedule()));
   }
 
   private static BookingPlanner createPlanner(DispatchState state, Schedule schedule) {

@@ -212,8 +212,9 @@ public final class DispatchCommand {
             "import_capacity_w",
             "instructed_w",
             "shortfall_w",
-            "metered_w");
-    private static final String ROW_FORMAT = "%-16s %13s %15s %17s %17s %12s %12s %12s%n";
+            "metered_w",
+            "excess_w");
+    private static final String ROW_FORMAT = "%-16s %13s %15s %17s %17s %12s %12s %12s %12s%n";
 
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
     @Mixin private JsonOption output = new JsonOption();

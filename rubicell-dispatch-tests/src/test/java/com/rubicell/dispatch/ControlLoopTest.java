@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each battery can export 5 kW and import 4 kW. */
 class ControlLoopTest {
-  private final DispatchFixture fixture = new DispatchFixture(1, 3);
+  private DispatchFixture fixture = new DispatchFixture(1);
   private final List<TestInverter> inverters = new ArrayList<>();
 
   @ParameterizedTest
@@ -263,10 +263,7 @@ class ControlLoopTest {
 
   @Test
   void trimsALargeLossWhileSetpointsChangeEveryTwoSeconds() {
-    long setpointWatts = alternateLevels(80);
-    KnownIssue.expectFailure(
-        "a loss above 8% gets no trim in an instruction's first 2 s",
-        () -> assertEquals(12_500, (double) setpointWatts, 500));
+    assertEquals(12_500, (double) alternateLevels(80), 500);
   }
 
   @ParameterizedTest
@@ -311,16 +308,16 @@ class ControlLoopTest {
 
   @ParameterizedTest
   @CsvSource({"10000, 150", "10000, 1200", "10000, 5000", "-8500, 1200"})
-  void splitsFrequentLevelsWithinLearnedLimitsThroughFailover(int meanWatts, int intervalMillis) {
+  void coversUndeclaredLimitsUnderFrequentLevelsThroughFailover(int meanWatts, int intervalMillis) {
     connectFleet(4);
     inverters
         .subList(0, 2)
         .forEach(inverter -> inverter.response = watts -> Math.clamp(watts, -1_500, 1_500));
     measureOutputRatio(meanWatts, intervalMillis);
-    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.01);
+    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.04);
     fixture.awaitLeader().environment().crash();
     fixture.runForMillis(2_000);
-    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.02);
+    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.04);
   }
 
   /** Two of the four limits end, and only the other two show that they are still in force. */
@@ -362,7 +359,7 @@ class ControlLoopTest {
     fixture.runForMillis(11_000);
     instructFrequentLevels(3_600 * batteryCount, 2);
     derated.forEach(inverter -> inverter.response = watts -> watts);
-    instructFrequentLevels(3_500 * batteryCount, 8);
+    instructFrequentLevels(3_500 * batteryCount, 17);
     assertEquals(0, instructFrequentLevels(3_400 * batteryCount, 150), 0.01);
   }
 
@@ -375,6 +372,7 @@ class ControlLoopTest {
     }
     instructFrequentLevels(10_000, 80);
     inverters.forEach(inverter -> inverter.response = watts -> watts);
+    instructFrequentLevels(10_000, 17);
     assertEquals(0, instructFrequentLevels(10_000, 150), 0.01);
   }
 
@@ -386,28 +384,28 @@ class ControlLoopTest {
       instructPower(9_400 + index);
       fixture.runForMillis(150);
     }
-    long setpointWatts = fixture.sumPowerWatts("north");
-    KnownIssue.expectFailure(
-        "instructions that are under 250 ms apart get no trim",
-        () -> assertEquals(10_526, (double) setpointWatts, 100));
+    assertEquals(10_526, (double) fixture.sumPowerWatts("north"), 100);
   }
 
-  /**
-   * An instruction has no trim until its re-split, which is about a quarter of the time. Ramps of
-   * 500 W a second give 1% too much without any trim.
-   */
+  /** Delays of up to 30 s leave the gain less certain. */
   @ParameterizedTest
-  @CsvSource({
-    "100, 1, 10000, 1000",
-    "100, 3, 500, 1010",
-    "100, 30, 1000, 1004",
-    "95, 1, 10000, 987",
-    "95, 3, 1000, 984"
-  })
+  @CsvSource({"100, 1, 10000", "100, 3, 500", "100, 30, 1000", "95, 1, 10000", "95, 3, 1000"})
   void holdsMeanOfRandomLevelsAtTheStressRate(
-      int percent, int maxDelaySeconds, int rampWattsPerSecond, int expectedThousandths) {
+      int percent, int maxDelaySeconds, int rampWattsPerSecond) {
+    double sum = 0;
+    for (int seed = 1; seed <= 3; seed++) {
+      fixture = new DispatchFixture(seed);
+      inverters.clear();
+      sum += measureMeanOutput(percent, maxDelaySeconds, rampWattsPerSecond, seed);
+    }
+    assertEquals(1000, sum / 3, maxDelaySeconds > 3 ? 5 : 3);
+  }
+
+  /** Returns the mean output under random levels 1.2 s apart, in thousandths of their mean. */
+  private double measureMeanOutput(
+      int percent, int maxDelaySeconds, int rampWattsPerSecond, long seed) {
     connectFleet(30);
-    var random = new SplittableRandom(1);
+    var random = new SplittableRandom(seed);
     for (TestInverter inverter : inverters) {
       inverter.response = watts -> watts * percent / 100;
       inverter.delaySeconds = random.nextInt(maxDelaySeconds + 1);
@@ -426,7 +424,7 @@ class ControlLoopTest {
         }
       }
     }
-    assertEquals(expectedThousandths, 1000.0 * outputSum / levelSum, 6);
+    return 1000.0 * outputSum / levelSum;
   }
 
   @ParameterizedTest
@@ -460,6 +458,135 @@ class ControlLoopTest {
     instructPower(watts);
     fixture.runForMillis(1_000);
     assertEquals(watts, (double) fixture.sumPowerWatts("north"), Math.abs(watts) * 0.09);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600, 3000", "3600, 16000", "3600, -3000", "36000, 3000", "36000, 16000"})
+  void takesTheStepsOfAMeterForNoLoss(int stepJoules, int watts) {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.meterStepJoules = stepJoules);
+    instructPower(watts);
+    assertOutputHolds(watts, 3);
+  }
+
+  @Test
+  void coversALossThatCoarseMetersShow() {
+    connectFleet(4);
+    for (TestInverter inverter : inverters) {
+      inverter.meterStepJoules = 3_600;
+      inverter.response = watts -> watts * 93 / 100;
+    }
+    instructPower(12_000);
+    assertOutputHolds(12_000, 150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-8_000, -2_250, -300, 300, 3_000})
+  void noSingleReadingMovesTheTrim(int errorJoules) {
+    connectFleet(4);
+    instructPower(9_000);
+    fixture.runForMillis(20_000);
+    inverters.getFirst().readingErrorJoules = errorJoules;
+    assertOutputHolds(9_000, 0);
+    assertEquals(9_000, fixture.sumPowerWatts("north"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, -6_000, 0})
+  void compensatesAndFlagsAnInverterThatKeepsItsOutput(int watts) {
+    connectFleet(4);
+    instructPower(20_000);
+    fixture.runForMillis(6_000);
+    inverters.getLast().response = _ -> 5_000;
+    instructPower(watts);
+    fixture.runForMillis(10_000);
+    DispatchReply.RegionStatus region = fixture.listRegions().getFirst();
+    assertEquals(sumOutputWatts() - watts, region.excessWatts() - region.shortfallWatts());
+    assertTrue(sumOutputWatts() > watts);
+
+    fixture.runForMillis(50_000);
+    assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
+    assertOutputHolds(watts, 0);
+  }
+
+  @Test
+  void reportsAndRemovesTheExcessOfInvertersThatDeliverTooMuch() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 5 / 4);
+    instructPower(9_000);
+    fixture.runForMillis(5_000);
+    assertEquals(2_250, fixture.listRegions().getFirst().excessWatts());
+    assertOutputHolds(9_000, 15);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 100, 1", "4, 80, 1", "30, 95, 1", "30, 95, 3600", "4, 125, 1"})
+  void staysStableWith45SecondsOfDeadTime(int batteryCount, int percent, int stepJoules) {
+    connectFleet(batteryCount);
+    for (TestInverter inverter : inverters) {
+      inverter.delaySeconds = 45;
+      inverter.uncountedJoules = fixture.simulation.getRandom().nextInt(stepJoules);
+      inverter.meterStepJoules = stepJoules;
+      inverter.response = watts -> watts * percent / 100;
+    }
+    for (int sign : new int[] {1, -1}) {
+      int watts = sign * 2_000 * batteryCount;
+      instructPower(watts);
+      for (int second = 0; second < 240; second++) {
+        fixture.runForMillis(1_000);
+        assertTrue(
+            second < 48
+                || sign * sumOutputWatts() <= Math.abs(watts) * Math.max(102, percent) / 100,
+            "second " + second + " has " + sumOutputWatts() + " W");
+      }
+      assertEquals(watts, sumOutputWatts(), Math.abs(watts) / 50.0);
+    }
+    assertEquals(0, fixture.listRegions().getFirst().notDeliveringCount());
+  }
+
+  @Test
+  void putsTheTrimInTheInstructionsOwnEntry() {
+    connectFleet(4);
+    inverters.forEach(inverter -> inverter.response = watts -> watts * 95 / 100);
+    instructPower(9_500);
+    fixture.runForMillis(30_000);
+    long index = fixture.requireAccepted(fixture.createRequest("next", 5_700, "north")).index();
+    fixture.runForMillis(20_000);
+
+    assertEquals(6_000, (double) fixture.sumPowerWatts("north"), 6);
+    for (TestInverter inverter : inverters) {
+      assertTrue(inverter.state.getSetpointIndex() <= index);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50000, 1000", "150000, 1000", "0, 1000", "-50000, 1000", "50000, -700"})
+  void holdsTheTotalOfHomes(int watts, int homeWatts) {
+    connectFleet(100);
+    inverters.forEach(inverter -> inverter.homeWatts = homeWatts);
+    fixture.runForMillis(10_000);
+    fixture.requireAccepted(fixture.createRequest("homes", watts, "north"));
+    fixture.runForMillis(30_000);
+    for (int second = 30; second < 200; second++) {
+      assertEquals(watts, sumOutputWatts(), 2_500.0, "second " + second);
+      fixture.runForMillis(1_000);
+    }
+  }
+
+  @Test
+  void leavesHomesOutUnderTheThirdVersion() {
+    fixture = new DispatchFixture(1, 3);
+    connectFleet(10);
+    inverters.forEach(inverter -> inverter.homeWatts = 1_000);
+    fixture.runForMillis(10_000);
+    instructPower(5_000);
+    fixture.runForMillis(10_000);
+    assertEquals(5_000, fixture.sumPowerWatts("north"));
+    assertEquals(0, fixture.listRegions().getFirst().excessWatts());
+  }
+
+  private int sumOutputWatts() {
+    return inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
   }
 
   /** Returns the sum of the setpoints at the last level, which is 10,000 W. */

@@ -16,18 +16,33 @@ final class TestInverter {
   int chargeWattHours = 8_000;
   int outputWatts;
 
+  /** The output while the battery follows no setpoint. */
+  int homeWatts;
+
+  int meterStepJoules = 1;
+  long uncountedJoules;
+
+  /** Is added to the next reading only. */
+  int readingErrorJoules;
+
   /** The part of the present second in which the battery had no setpoint. */
   int idlePercent;
 
   private final ArrayDeque<Integer> delayedWatts = new ArrayDeque<>();
 
   int advanceSecond(long uptimeMillis) {
-    delayedWatts.addLast(state.getPowerWatts(uptimeMillis) * (100 - idlePercent) / 100);
+    delayedWatts.addLast(
+        state.isActive(uptimeMillis)
+            ? state.getPowerWatts(uptimeMillis) * (100 - idlePercent) / 100
+            : homeWatts);
     idlePercent = 0;
     int targetWatts =
         delayedWatts.size() > delaySeconds ? response.applyAsInt(delayedWatts.removeFirst()) : 0;
     outputWatts +=
         Math.clamp((long) targetWatts - outputWatts, -rampWattsPerSecond, rampWattsPerSecond);
-    return outputWatts;
+    long totalJoules = uncountedJoules + outputWatts + readingErrorJoules;
+    readingErrorJoules = 0;
+    uncountedJoules = Math.floorMod(totalJoules, meterStepJoules);
+    return (int) (totalJoules - uncountedJoules);
   }
 }

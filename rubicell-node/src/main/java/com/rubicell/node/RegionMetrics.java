@@ -54,6 +54,8 @@ final class RegionMetrics {
               region.meteredWatts(),
               "shortfall",
               region.shortfallWatts(),
+              "excess",
+              region.excessWatts(),
               "export_capacity",
               region.exportCapacityWatts(),
               "import_capacity",

@@ -243,7 +243,7 @@ final class SetpointChecker {
         } else {
           startIndexByInstruction.put(key, index);
           unacknowledgedSplits.put(index, instruction.regions());
-          trimByRegion.put(split.regionIndex(), split.getTrimWatts(0));
+          trimByRegion.put(split.regionIndex(), split.getTrimWatts(0) - split.getReleasedWatts(0));
         }
       }
     } else if (payload instanceof Cancellation cancellation) {
@@ -258,7 +258,8 @@ final class SetpointChecker {
     } else if (payload.findResplit().isPresent()) {
       Resplit resplit = payload.findResplit().get();
       int regionIndex = resplit.split().regionIndex();
-      trimByRegion.put(regionIndex, resplit.split().getTrimWatts(0));
+      trimByRegion.put(
+          regionIndex, resplit.split().getTrimWatts(0) - resplit.split().getReleasedWatts(0));
       checkTerms(index, resplit.split());
       long instructionIndex = resplit.instructionIndex();
       // ScheduleChecker has checked the level, and that a re-split outside its span is all 0 W.

@@ -344,6 +344,7 @@ public final class FleetRoutes {
           .put("instruction_index", region.instructionIndex())
           .put("instructed_w", region.instructedWatts())
           .put("shortfall_w", region.shortfallWatts())
+          .put("excess_w", region.excessWatts())
           .put("metered_w", region.meteredWatts())
           .put("reporting_count", region.reportingCount());
     }

@@ -47,7 +47,7 @@ public final class WearBenchmark {
       new Splitter(
           state,
           ParallelLoop.SEQUENTIAL,
-          _ -> List.of(),
+          (_, _, _) -> Correction.NONE,
           timeMillis ->
               new BookingPlanner(state, state.getSchedule(), _ -> ChargeOverrun.ZERO, timeMillis));
   private final List<FleetRow> fleet =

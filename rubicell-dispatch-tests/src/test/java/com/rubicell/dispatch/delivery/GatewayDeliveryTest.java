@@ -317,9 +317,9 @@ final class GatewayDeliveryTest {
     battery.deliveredPercent = 9;
     cluster.batteries.get(1).deliveredPercent = -100;
     cluster.batteries.get(2).deliveredPercent = 11;
-    // The state changes after 45 s of readings, and is journaled within another second.
-    for (int i = 0; i < 92; i++) {
-      if (i < 90) {
+    // The state changes after 49 s of readings, and is journaled within another second.
+    for (int i = 0; i < 100; i++) {
+      if (i < 98) {
         assertEquals(PowerLimits.NONE, cluster.getPowerLimits(0), "i=" + i);
       }
       cluster.submitInstruction(0, 1000 + 500 * (i % 3));
@@ -372,11 +372,12 @@ final class GatewayDeliveryTest {
     cluster.submitInstruction(1, 1000);
     cluster.runForMillis(2500);
 
-    assertEquals(
-        List.of(
-            new RegionTelemetry(0, 0, 10, RegionOutput.ZERO),
-            new RegionTelemetry(1, 10_045, 10, new RegionOutput(10_045, 10_045, 0, 0))),
-        cluster.awaitLeader().coordinator.getRegionTelemetry());
+    List<RegionTelemetry> regions = cluster.awaitLeader().coordinator.getRegionTelemetry();
+    assertEquals(new RegionTelemetry(0, 0, 10, RegionOutput.ZERO), regions.getFirst());
+    assertEquals(new RegionTelemetry(1, 10_045, 10, regions.get(1).output()), regions.getLast());
+    assertEquals(10_045, regions.get(1).output().deliveredWatts());
+    assertEquals(10_045, regions.get(1).output().response().maxCommandWatts());
+    assertEquals(10_045, regions.get(1).output().response().outputWatts());
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.dispatch.DispatchFixture;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
-import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
@@ -93,22 +92,11 @@ class SplitterTest {
     }
   }
 
-  /** Learned limits may be repeated, or name an offset that the region lacks. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 60})
-  void sumsExactlyFromAnyPresentSetpoints(int learnedLimitCount) {
+  @Test
+  void sumsExactlyFromAnyPresentSetpoints() {
     var random = new SplittableRandom(2);
     DispatchState state = createFleet(random, 10_000);
-    var splitter =
-        new Splitter(
-            state,
-            ParallelLoop.SEQUENTIAL,
-            _ ->
-                IntStream.range(0, learnedLimitCount)
-                    .mapToObj(
-                        _ -> new LearnedLimit(random.nextInt(40), random.nextInt(-5_000, 5_000)))
-                    .toList(),
-            _ -> createPlanner(state));
+    var splitter = createSplitter(state);
     long timeMillis = 0;
     for (int round = 0; round < 500; round++) {
       if (random.nextInt(4) == 0) {
@@ -280,7 +268,8 @@ class SplitterTest {
   }
 
   private static Splitter createSplitter(DispatchState state) {
-    return new Splitter(state, ParallelLoop.SEQUENTIAL, _ -> List.of(), _ -> createPlanner(state));
+    return new Splitter(
+        state, ParallelLoop.SEQUENTIAL, (_, _, _) -> Correction.NONE, _ -> createPlanner(state));
   }
 
   private static BookingPlanner createPlanner(DispatchState state) {

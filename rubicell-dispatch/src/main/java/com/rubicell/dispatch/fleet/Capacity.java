@@ -1,9 +1,7 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -53,60 +51,6 @@ public record Capacity(
         membersByLinkClass,
         offsetCount,
         remainingWatts);
-  }
-
-  /**
-   * Returns a copy within {@code limits}. If the batteries on usable links then have less than
-   * {@code requiredWatts}, every limit is raised by the same part of what it withholds, so that
-   * readings disprove the outdated ones.
-   */
-  public Capacity applyLearnedLimits(List<LearnedLimit> limits, long requiredWatts) {
-    if (limits.isEmpty()) {
-      return this;
-    }
-    // Each limited battery gets its own class.
-    int classCount = wattsByClass.length;
-    int[] watts = Arrays.copyOf(wattsByClass, classCount + limits.size());
-    int[] linkClasses = Arrays.copyOf(linkClassByClass, watts.length);
-    int[] counts = Arrays.copyOf(memberCounts, watts.length);
-    Arrays.fill(counts, classCount, counts.length, 0);
-    int[] classes = Arrays.copyOf(classByOffset, offsetCount);
-    long[] withheldWatts = new long[limits.size()];
-    for (int i = 0; i < withheldWatts.length; i++) {
-      int offset = limits.get(i).offset();
-      int limitWatts = direction.getSign() * limits.get(i).watts();
-      if (limitWatts > 0
-          && offset < offsetCount
-          && classes[offset] < classCount
-          && getWatts(offset) > limitWatts
-          && getLinkClass(offset) >= RegionAvailability.MARGINAL_LINK_CLASS) {
-        withheldWatts[i] = (long) getWatts(offset) - limitWatts;
-        counts[classes[offset]]--;
-        classes[offset] = classCount + i;
-        counts[classCount + i] = 1;
-        linkClasses[classCount + i] = getLinkClass(offset);
-        watts[classCount + i] = getWatts(offset);
-      }
-    }
-    long usableWatts =
-        Arrays.stream(sumByLinkClass()).skip(RegionAvailability.MARGINAL_LINK_CLASS).sum();
-    long removedWatts = Math.min(Arrays.stream(withheldWatts).sum(), usableWatts - requiredWatts);
-    if (removedWatts <= 0) {
-      return this;
-    }
-    long[] removedShares = Proportions.divideTotal(removedWatts, withheldWatts);
-    for (int i = 0; i < removedShares.length; i++) {
-      watts[classCount + i] -= (int) removedShares[i];
-    }
-    return new Capacity(
-        direction,
-        watts,
-        linkClasses,
-        counts,
-        classes,
-        membersByLinkClass,
-        offsetCount,
-        totalWatts - removedWatts);
   }
 
   /**

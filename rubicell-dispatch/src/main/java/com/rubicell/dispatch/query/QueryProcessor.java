@@ -350,11 +350,14 @@ public final class QueryProcessor {
     long instructionIndex = level.map(Schedule.Level::instructionIndex).orElse(0L);
     long instructedWatts =
         level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
+    long outputWatts =
+        telemetry.output().deliveredWatts()
+            + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
+                ? telemetry.output().uninstructedWatts()
+                : 0);
+    long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
     long shortfallWatts =
-        Math.clamp(
-            instructedWatts - telemetry.output().deliveredWatts(),
-            Math.min(0, instructedWatts),
-            Math.max(0, instructedWatts));
+        Math.clamp(-errorWatts, Math.min(0, instructedWatts), Math.max(0, instructedWatts));
     return new RegionStatus(
         region.getRegionId(),
         counts[RegionAvailability.AVAILABLE],
@@ -369,6 +372,7 @@ public final class QueryProcessor {
         instructionIndex,
         instructedWatts,
         shortfallWatts,
+        errorWatts + shortfallWatts,
         telemetry.meteredWatts(),
         telemetry.reportingBatteryCount());
   }

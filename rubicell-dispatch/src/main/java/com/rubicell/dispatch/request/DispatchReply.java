@@ -161,6 +161,7 @@ public sealed interface DispatchReply
    *
    * @param instructionIndex the instruction in force, or 0
    * @param shortfallWatts the part of {@code instructedWatts} that is not being delivered
+   * @param excessWatts the output beyond {@code instructedWatts}, or against it
    * @param meteredWatts the sum of the latest readings of {@code reportingCount} batteries
    */
   record RegionStatus(
@@ -177,6 +178,7 @@ public sealed interface DispatchReply
       long instructionIndex,
       long instructedWatts,
       long shortfallWatts,
+      @Since(6) long excessWatts,
       long meteredWatts,
       int reportingCount) {
     public int countBatteries() {

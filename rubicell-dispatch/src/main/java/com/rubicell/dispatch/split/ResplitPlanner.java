@@ -40,7 +40,7 @@ public final class ResplitPlanner {
   private final BookingStarter starter;
   private final Splitter splitter;
   private final DeliveryCoordinator delivery;
-  private final TrimController trims;
+  private final Correction.Source corrections;
   private final Map<Integer, SteadyRun> runByRegion = new TreeMap<>();
   private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
 
@@ -52,7 +52,11 @@ public final class ResplitPlanner {
   private int nextRegionIndex;
 
   private record Check(
-      long timeMillis, long changeCount, long setpointIndex, int trimThousandths, Misfit misfit) {}
+      long timeMillis,
+      long changeCount,
+      long setpointIndex,
+      Correction correction,
+      Misfit misfit) {}
 
   /** A region has kept the direction {@code sign} without a rotation since {@code startMillis}. */
   private record SteadyRun(int sign, long startMillis) {}
@@ -70,6 +74,7 @@ public final class ResplitPlanner {
       Schedule appendedSchedule,
       FleetChangeStarter fleetChanges,
       Splitter splitter,
+      Correction.Source corrections,
       DeliveryCoordinator delivery) {
     this.log = log;
     this.splitter = splitter;
@@ -79,7 +84,7 @@ public final class ResplitPlanner {
     this.fleetChanges = fleetChanges;
     starter = new BookingStarter(state, appendedSchedule, this, delivery);
     startMillis = log.getTimeMillis();
-    trims = new TrimController(startMillis);
+    this.corrections = corrections;
   }
 
   /**
@@ -125,19 +130,23 @@ public final class ResplitPlanner {
             < CHECK_INTERVAL_MILLIS) {
       return false;
     }
-    Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());
+    Correction correction =
+        corrections.selectCorrection(regionIndex, accepted.profile(), timeMillis);
+    int trimThousandths = correction.trimThousandths();
+    Schedule.Level level =
+        subtractReleased(
+            accepted.getRemainder(timeMillis, assignment.profile().getEndMillis()),
+            correction,
+            timeMillis);
     Region region = state.getFleet().getRegion(regionIndex);
     long levelWatts = level.profile().computeWatts(timeMillis);
-    int trimThousandths =
-        trims.updateTrim(
-            assignment, level.profile(), delivery.getRegionOutput(regionIndex), timeMillis);
     if (startRotationIfDue(regionIndex, Long.signum(levelWatts), timeMillis)
-        && rotateBatteries(level, assignment, trimThousandths, timeMillis)) {
+        && rotateBatteries(level, assignment, correction, timeMillis)) {
       return true;
     }
     boolean hasReadBatteries = false;
     if (check == null
-        || check.trimThousandths() != trimThousandths
+        || !check.correction().equals(correction)
         || check.changeCount() != region.getChangeCount()
         || check.setpointIndex() != assignment.setpointIndex()) {
       check =
@@ -145,7 +154,7 @@ public final class ResplitPlanner {
               timeMillis,
               region.getChangeCount(),
               assignment.setpointIndex(),
-              trimThousandths,
+              correction,
               needsRefinement(assignment) || omitsArrival(region, assignment)
                   ? Misfit.MATERIAL
                   : assessMisfit(region, level.profile(), trimThousandths, assignment, timeMillis));
@@ -169,7 +178,7 @@ public final class ResplitPlanner {
               trimThousandths,
               Splitter.Cause.CORRECTION,
               timeMillis),
-          trimThousandths,
+          correction,
           timeMillis);
       return true;
     }
@@ -288,12 +297,35 @@ public final class ResplitPlanner {
             .filter(assignment -> assignment.instructionIndex() == level.instructionIndex())
             .isPresent();
     Splitter.Cause cause = isAssigned ? Splitter.Cause.CORRECTION : Splitter.Cause.NEW_LEVEL;
-    int trimThousandths = trims.getTrim(level.regionIndex(), level.instructionIndex());
+    Correction correction =
+        corrections.selectCorrection(level.regionIndex(), level.profile(), timeMillis);
     appendSplit(
         level,
-        splitter.splitLevel(level, startIndex, trimThousandths, cause, timeMillis),
-        trimThousandths,
+        splitter.splitLevel(
+            subtractReleased(level, correction, timeMillis),
+            startIndex,
+            correction.trimThousandths(),
+            cause,
+            timeMillis),
+        correction,
         timeMillis);
+  }
+
+  /** Returns the part of a level that is split, which passes 0 W at other times than the level. */
+  private static Schedule.Level subtractReleased(
+      Schedule.Level level, Correction correction, long timeMillis) {
+    return correction.releasedWatts() == 0
+        ? level
+        : new Schedule.Level(
+            level.regionIndex(),
+            level.instructionIndex(),
+            level.issuedAtMillis(),
+            correction
+                .subtractReleased(level.profile())
+                .divideAtZero()
+                .dropSegmentsBefore(timeMillis),
+            level.span(),
+            level.setpointCount());
   }
 
   private boolean startRotationIfDue(int regionIndex, int sign, long timeMillis) {
@@ -308,15 +340,22 @@ public final class ResplitPlanner {
 
   /** Returns whether any battery changed. */
   private boolean rotateBatteries(
-      Schedule.Level level, Schedule.Assignment assignment, int trimThousandths, long timeMillis) {
+      Schedule.Level level,
+      Schedule.Assignment assignment,
+      Correction correction,
+      long timeMillis) {
     Splitter.LevelSplit rotated =
         splitter.splitLevel(
-            level, assignment.startIndex(), trimThousandths, Splitter.Cause.ROTATION, timeMillis);
+            level,
+            assignment.startIndex(),
+            correction.trimThousandths(),
+            Splitter.Cause.ROTATION,
+            timeMillis);
     boolean isChanged =
         !Arrays.deepEquals(
             rotated.split().columns().toArray(), assignment.split().columns().toArray());
     if (isChanged) {
-      appendSplit(level, rotated, trimThousandths, timeMillis);
+      appendSplit(level, rotated, correction, timeMillis);
     }
     return isChanged;
   }
@@ -325,27 +364,30 @@ public final class ResplitPlanner {
    * Records as a trim what exceeds the level or was left out on purpose, and the rest as shortfall.
    */
   private void appendSplit(
-      Schedule.Level level, Splitter.LevelSplit result, int trimThousandths, long timeMillis) {
+      Schedule.Level level, Splitter.LevelSplit result, Correction correction, long timeMillis) {
     Profile remaining = result.level();
     RegionSplit split = result.split();
-    long[] requiredWatts = remaining.addTrim(Math.min(0, trimThousandths)).watts();
+    int reductionThousandths = Math.min(0, correction.trimThousandths());
+    long[] requiredWatts = remaining.addTrim(reductionThousandths).watts();
     long[] shortfallWatts = new long[requiredWatts.length];
     long[] trimWatts = new long[requiredWatts.length];
     for (int point = 0; point < requiredWatts.length; point++) {
       long splitWatts = split.levelWatts()[point];
       shortfallWatts[point] =
           Math.abs(splitWatts) < Math.abs(requiredWatts[point])
-              ? requiredWatts[point] - splitWatts
+              ? remaining.watts()[point] - splitWatts * 1000 / (1000 + reductionThousandths)
               : 0;
       trimWatts[point] = splitWatts + shortfallWatts[point] - remaining.watts()[point];
     }
+    long[] releasedWatts = new long[requiredWatts.length];
+    Arrays.fill(releasedWatts, correction.releasedWatts());
     log.appendEntry(
         new Resplit(
             level.instructionIndex(),
             remaining.startMillis(),
             remaining.offsetsMillis(),
             shortfallWatts,
-            split.withTerms(new long[0], trimWatts)),
+            split.withTerms(releasedWatts, trimWatts)),
         timeMillis);
   }
 }

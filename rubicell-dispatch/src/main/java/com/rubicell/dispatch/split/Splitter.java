@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 
 /**
@@ -41,7 +39,7 @@ public final class Splitter {
 
   private final DispatchState state;
   private final ParallelLoop parallelLoop;
-  private final IntFunction<List<LearnedLimit>> learnedLimitSource;
+  private final Correction.Source corrections;
   private final BookingGuard bookings;
   private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
 
@@ -53,22 +51,19 @@ public final class Splitter {
     private long levelMillis = -FREQUENT_INTERVAL_MILLIS;
     private long previousLevelMillis = -FREQUENT_INTERVAL_MILLIS;
 
-    /** Fixed when a level begins, because its trim covers the limits that are learned later. */
-    private List<LearnedLimit> learnedLimits = List.of();
-
     boolean isFrequent(long timeMillis) {
       return timeMillis - previousLevelMillis < FREQUENT_INTERVAL_MILLIS;
     }
   }
 
-  /** {@code learnedLimitSource} takes a region index, and {@code plannerSource} a time. */
+  /** {@code plannerSource} takes a time. */
   public Splitter(
       DispatchState state,
       ParallelLoop parallelLoop,
-      IntFunction<List<LearnedLimit>> learnedLimitSource,
+      Correction.Source corrections,
       LongFunction<BookingPlanner> plannerSource) {
     bookings = new BookingGuard(state, plannerSource);
-    this.learnedLimitSource = learnedLimitSource;
+    this.corrections = corrections;
     this.state = state;
     this.parallelLoop = parallelLoop;
   }
@@ -127,19 +122,50 @@ public final class Splitter {
         Arrays.stream(regionIndexes)
             .mapToObj(index -> beginLevel(index, profile.startMillis()))
             .toList();
+    Profile[] levels = new Profile[regionCount];
+    Arrays.setAll(
+        levels, i -> new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[i]));
+    Correction[] regionCorrections = new Correction[regionCount];
+    Arrays.setAll(
+        regionCorrections,
+        i -> corrections.selectCorrection(regionIndexes[i], levels[i], profile.startMillis()));
     loop.runIterations(
         regionCount,
-        i ->
-            splits[i] =
-                splitRegion(
-                    regionIndexes[i],
-                    histories.get(i),
-                    new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[i]),
-                    capacities[i],
-                    Cause.NEW_LEVEL,
-                    (column, watts) -> column.scaleTo(Math.abs(watts)),
-                    profile.startMillis()));
+        i -> {
+          Correction correction = regionCorrections[i];
+          Profile corrected =
+              correction.subtractReleased(levels[i]).addTrim(correction.trimThousandths());
+          RegionSplit split =
+              splitRegion(
+                  regionIndexes[i],
+                  histories.get(i),
+                  limitToCapacity(fleet.getRegion(regionIndexes[i]), corrected, capacities[i]),
+                  capacities[i],
+                  Cause.NEW_LEVEL,
+                  (column, watts) -> column.scaleTo(Math.abs(watts)),
+                  profile.startMillis());
+          splits[i] = correction.addTerms(split, levels[i]);
+        });
     return new Feasible(List.of(splits));
+  }
+
+  /** Adds to {@code capacities} a direction that only the released output makes necessary. */
+  private static Profile limitToCapacity(Region region, Profile profile, Capacity[] capacities) {
+    long[] watts = profile.watts().clone();
+    for (int point = 0; point < watts.length; point++) {
+      if (watts[point] != 0) {
+        Direction direction = watts[point] > 0 ? Direction.EXPORT : Direction.IMPORT;
+        int index = getCapacityIndex(watts[point]);
+        if (capacities[index] == null) {
+          capacities[index] =
+              region.computeCapacity(
+                  direction, profile.computeFullPowerMillis(direction, profile.startMillis()));
+        }
+        watts[point] =
+            direction.getSign() * Math.min(Math.abs(watts[point]), capacities[index].totalWatts());
+      }
+    }
+    return new Profile(profile.startMillis(), profile.offsetsMillis(), watts);
   }
 
   /**
@@ -250,13 +276,10 @@ public final class Splitter {
     return historyByRegion.computeIfAbsent(regionIndex, _ -> new RegionHistory());
   }
 
-  /** A frequent level loads batteries to their capacity, and may end before it has a trim. */
   private RegionHistory beginLevel(int regionIndex, long timeMillis) {
     RegionHistory history = getHistory(regionIndex);
     history.previousLevelMillis = history.levelMillis;
     history.levelMillis = timeMillis;
-    history.learnedLimits =
-        history.isFrequent(timeMillis) ? learnedLimitSource.apply(regionIndex) : List.of();
     return history;
   }
 
@@ -282,7 +305,6 @@ public final class Splitter {
         if (capacity.totalWatts() < Math.abs(peakWatts)) {
           capacity = capacities[getCapacityIndex(peakWatts)];
         }
-        capacity = capacity.applyLearnedLimits(history.learnedLimits, Math.abs(peakWatts));
         long basisMillis =
             cause == Cause.NEW_LEVEL
                 ? timeMillis

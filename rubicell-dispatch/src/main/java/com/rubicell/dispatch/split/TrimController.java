@@ -1,130 +1,169 @@
 package com.rubicell.dispatch.split;
 
-import com.rubicell.dispatch.delivery.message.RegionOutput;
+import static com.rubicell.dispatch.split.OutputHistory.GAIN_SCALE;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
-import com.rubicell.model.dispatch.TrimmedResplit;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
- * Decides by how much each region's setpoints exceed its level, from the losses that the gateways
- * expect of its batteries. Nothing is integrated, so lost energy is never made up, and a new leader
- * reaches the same trim from the same reports. See journal/control-loop.md.
+ * The control loop on each region's metered total. It keeps two estimates: the gain of the
+ * batteries that follow setpoints, and the output of the others. An estimate changes only when the
+ * readings rule it out, so a response that is still to come moves nothing, and the loop is stable
+ * at any dead time. Nothing is integrated, so lost energy is never made up. See
+ * journal/control-loop.md.
  */
-final class TrimController {
-  /**
-   * Gateways examine each battery once a second, so after this time their reports describe a split.
-   */
-  private static final long REPORT_DELAY_MILLIS = 2000;
+public final class TrimController implements Correction.Source {
+  /** Gateways sum their batteries' readings once a second. */
+  private static final long SAMPLE_INTERVAL_MILLIS = 1000;
 
-  /** A smaller change is not worth an entry. Settlement's default tolerance is 20. */
-  private static final int DEADBAND_THOUSANDTHS = 2;
+  /** Inverters have a gain in this range at any power. Another is a limit or a fault. */
+  private static final long MIN_ORDINARY_GAIN = GAIN_SCALE * 92 / 100;
 
-  /**
-   * A larger provisional loss means that the region as a whole responds late, and counts ever less.
-   */
-  private static final int MAX_PROVISIONAL_THOUSANDTHS = 100;
+  private static final long MAX_ORDINARY_GAIN = GAIN_SCALE * 105 / 100;
 
-  /** The trim for a loss of 8%, which an ordinary inverter has at any power. */
-  private static final int MAX_ORDINARY_THOUSANDTHS = 87;
+  /** Wider bounds may be those of a gain that is on its way to another value. */
+  private static final long MAX_PRECISE_WIDTH = GAIN_SCALE / 50;
 
-  private final Map<Integer, Trim> trimByRegion = new TreeMap<>();
-  private final long startMillis;
+  private static final long MIN_GAIN = GAIN_SCALE * 2 / 5;
+  private static final long MAX_GAIN = GAIN_SCALE * 2;
 
-  private record Trim(long instructionIndex, int thousandths, long decisionMillis) {}
+  private final DispatchState state;
+  private final IntFunction<RegionTelemetry> telemetrySource;
+  private final Map<Integer, RegionLoop> loopByRegion = new TreeMap<>();
 
-  TrimController(long startMillis) {
-    this.startMillis = startMillis;
-  }
+  private static final class RegionLoop {
+    private final OutputHistory history = new OutputHistory();
+    private long nextSampleMillis;
+    private long releasedWatts;
+    private long gain = GAIN_SCALE;
 
-  /**
-   * Returns the trim that the region should have now, in thousandths of its level.
-   *
-   * @param level the accepted level from {@code timeMillis} on
-   */
-  int updateTrim(
-      Schedule.Assignment assignment, Profile level, RegionOutput output, long timeMillis) {
-    int regionIndex = assignment.split().regionIndex();
-    Trim trim = trimByRegion.get(regionIndex);
-    if (trim == null || trim.instructionIndex() != assignment.instructionIndex()) {
-      // An earlier leader may have trimmed the level.
-      int excess = inferTrim(assignment.profile().dropSegmentsBefore(timeMillis), level);
-      trim =
-          new Trim(
-              assignment.instructionIndex(),
-              excess > 0 ? excess : computeInitialTrim(output),
-              Math.max(startMillis, assignment.timeMillis()));
+    /** The last gain that was ordinary. */
+    private long ordinaryGain = GAIN_SCALE;
+
+    /** The range of required power in which another gain holds. */
+    private long minRequiredWatts;
+
+    private long maxRequiredWatts;
+
+    void setGain(
+        long newGain, boolean isPrecise, int sign, long minOutputWatts, long maxCommandWatts) {
+      gain = Math.clamp(newGain, MIN_GAIN, MAX_GAIN);
+      if (isPrecise && gain >= MIN_ORDINARY_GAIN && gain <= MAX_ORDINARY_GAIN) {
+        ordinaryGain = gain;
+      }
+      // Power below what was delivered may escape a limit, and far more uses other batteries.
+      long lowerWatts = sign * minOutputWatts * 9 / 10;
+      long upperWatts = 2 * maxCommandWatts * sign;
+      minRequiredWatts = Math.min(lowerWatts, upperWatts);
+      maxRequiredWatts = Math.max(lowerWatts, upperWatts);
     }
-    int required = computeRequiredTrim(output);
-    if (timeMillis - trim.decisionMillis() >= REPORT_DELAY_MILLIS
-        && output.commandedWatts() > 0
-        && Math.abs(required - trim.thousandths()) > DEADBAND_THOUSANDTHS) {
-      trim = new Trim(assignment.instructionIndex(), required, timeMillis);
-    }
-    trimByRegion.put(regionIndex, trim);
-    return trim.thousandths();
   }
 
-  /** Returns the last trim of the instruction in the region, or 0. */
-  int getTrim(int regionIndex, long instructionIndex) {
-    Trim trim = trimByRegion.get(regionIndex);
-    return trim != null && trim.instructionIndex() == instructionIndex ? trim.thousandths() : 0;
+  /** {@code telemetrySource} takes a region index. */
+  public TrimController(DispatchState state, IntFunction<RegionTelemetry> telemetrySource) {
+    this.state = state;
+    this.telemetrySource = telemetrySource;
   }
 
-  /**
-   * Returns the largest trim in the segments of {@code assigned}, because the capacity may limit
-   * some of them. Each is sampled in its middle, where no step or rounding at 0 W distorts it.
-   */
-  private static int inferTrim(Profile assigned, Profile level) {
-    int[] offsetsMillis = assigned.offsetsMillis();
-    int thousandths = 0;
-    for (int i = 1; i < offsetsMillis.length; i++) {
-      long timeMillis =
-          assigned.startMillis() + ((long) offsetsMillis[i - 1] + offsetsMillis[i]) / 2;
-      long levelWatts = Math.abs(level.computeWatts(timeMillis));
-      if (levelWatts >= Capacity.MIN_WATTS) {
-        thousandths =
-            Math.max(
-                thousandths,
-                computeExcess(Math.abs(assigned.computeWatts(timeMillis)), levelWatts));
+  /** Updates the estimates of each region whose next sample is due. */
+  public void sampleRegions(long timeMillis) {
+    int regionCount = state.getRegionCount();
+    for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
+      RegionLoop loop = getLoop(regionIndex);
+      if (timeMillis >= loop.nextSampleMillis) {
+        // Each region has its own phase, which spreads the work over the second.
+        long phaseMillis = regionIndex * SAMPLE_INTERVAL_MILLIS / regionCount;
+        loop.nextSampleMillis =
+            timeMillis
+                + SAMPLE_INTERVAL_MILLIS
+                - Math.floorMod(timeMillis - phaseMillis, SAMPLE_INTERVAL_MILLIS);
+        updateEstimates(loop, telemetrySource.apply(regionIndex));
       }
     }
-    return thousandths;
   }
 
-  /**
-   * Returns the trim of a new level, which may be replaced before any report describes it. A loss
-   * above the ordinary one may be a limit, which does not apply to the new setpoints.
-   */
-  private static int computeInitialTrim(RegionOutput output) {
-    int required = computeRequiredTrim(output);
-    return output.commandedWatts() > 0
-            && Math.abs(required) > DEADBAND_THOUSANDTHS
-            && required <= MAX_ORDINARY_THOUSANDTHS
-        ? required
-        : 0;
+  @Override
+  public Correction selectCorrection(int regionIndex, Profile level, long timeMillis) {
+    if (new ProfilePoints(level.offsetsMillis(), level.watts()).isCease()) {
+      return Correction.NONE;
+    }
+    RegionLoop loop = getLoop(regionIndex);
+    long releasedWatts =
+        state.getMarket().hasBaselineRule(state.getPeriod(timeMillis)) ? loop.releasedWatts : 0;
+    long requiredWatts = level.computeWatts(timeMillis) - releasedWatts;
+    if (loop.gain != loop.ordinaryGain
+        && (requiredWatts < loop.minRequiredWatts || requiredWatts > loop.maxRequiredWatts)) {
+      loop.gain = loop.ordinaryGain;
+      loop.history.discardGainEvidence();
+    }
+    long thousandths = (1000 * GAIN_SCALE + loop.gain / 2) / loop.gain - 1000;
+    for (long levelWatts : level.watts()) {
+      long watts = Math.abs(levelWatts - releasedWatts);
+      // The bound counts whole kilowatts, and interpolated points must fit it too.
+      long maxTrimWatts =
+          RegionSplit.computeMaxTrimWatts(watts, state.getBatteryCount(regionIndex)) - 1000;
+      thousandths = Math.min(thousandths, 1000 * maxTrimWatts / Math.max(1, watts));
+    }
+    return new Correction((int) thousandths, releasedWatts);
   }
 
-  private static int computeRequiredTrim(RegionOutput output) {
-    long limitWatts = output.commandedWatts() * MAX_PROVISIONAL_THOUSANDTHS / 1000;
-    long provisionalWatts =
-        Math.min(
-            output.provisionalLossWatts(),
-            Math.max(0, 2 * limitWatts - output.provisionalLossWatts()));
-    return computeExcess(
-        output.commandedWatts(),
-        Math.max(1, output.commandedWatts() - output.lossWatts() - provisionalWatts));
+  private static void updateEstimates(RegionLoop loop, RegionTelemetry telemetry) {
+    if (telemetry.reportingBatteryCount() == 0) {
+      return;
+    }
+    loop.history.addSample(telemetry.output());
+    loop.releasedWatts = loop.history.boundReleasedWatts().correctValue(loop.releasedWatts);
+    OutputHistory.GainEvidence evidence = loop.history.boundGain();
+    OutputHistory.Bounds bounds = evidence.bounds();
+    boolean isOrdinaryPossible = bounds.contains(loop.ordinaryGain);
+    // A new trim makes the ordinary gain possible for a moment, and must outlast that.
+    if (!isOrdinaryPossible || !bounds.contains(loop.gain)) {
+      loop.setGain(
+          isOrdinaryPossible ? loop.ordinaryGain : bounds.correctValue(loop.gain),
+          bounds.max() <= bounds.min() + MAX_PRECISE_WIDTH,
+          Long.signum(telemetry.output().response().commandWatts()),
+          evidence.minOutputWatts(),
+          evidence.maxCommandWatts());
+    }
   }
 
-  private static int computeExcess(long commandedWatts, long deliveredWatts) {
-    return deliveredWatts == 0
-        ? 0
-        : Math.clamp(
-            (1000 * commandedWatts + deliveredWatts / 2) / deliveredWatts - 1000,
-            TrimmedResplit.MIN_TRIM_THOUSANDTHS,
-            RegionSplit.MAX_TRIM_THOUSANDTHS);
+  private RegionLoop getLoop(int regionIndex) {
+    return loopByRegion.computeIfAbsent(regionIndex, this::restoreLoop);
+  }
+
+  /** A new leader starts from the terms of the region's last split. */
+  private RegionLoop restoreLoop(int regionIndex) {
+    var loop = new RegionLoop();
+    Schedule.Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
+    if (assignment == null) {
+      return loop;
+    }
+    RegionSplit split = assignment.split();
+    long[] setpointWatts = assignment.profile().watts();
+    loop.releasedWatts = split.getReleasedWatts(0);
+    // The capacity may hide part of the trim at some points.
+    for (int point = 0; point < setpointWatts.length; point++) {
+      long watts = Math.abs(setpointWatts[point]);
+      if (watts >= Capacity.MIN_WATTS) {
+        long gain = GAIN_SCALE - GAIN_SCALE * split.getTrimWatts(point) / setpointWatts[point];
+        if (Math.abs(gain - GAIN_SCALE) > Math.abs(loop.gain - GAIN_SCALE)) {
+          loop.setGain(
+              gain,
+              /* isPrecise= */ true,
+              Long.signum(setpointWatts[point]),
+              watts * gain / GAIN_SCALE * 4 / 5,
+              watts);
+        }
+      }
+    }
+    return loop;
   }
 }

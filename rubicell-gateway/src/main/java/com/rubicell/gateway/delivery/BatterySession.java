@@ -206,16 +206,11 @@ public final class BatterySession {
     continuations.recordReading(instructionIndex, statusMillis);
     removeReplacedIndexesBelow(instructionIndex);
     long startMillis = second * 1000;
-    // The margin covers the error of the battery's clock.
-    if (sent.hasPointBetween(startMillis - 500, startMillis + 1500)) {
-      monitor.recordInterruption();
-    }
-    if (!isReadingInstructed || sent.getTimes().setpointIndex() != 0) {
+    if (hasKnownCommand()) {
       monitor.recordReading(
           second,
           joules,
-          isReadingInstructed ? sent.computeWatts(startMillis + 500) : 0,
-          sent.getSentMillis() / 1000,
+          appliedIndex != 0 || attemptCount > 0 ? sent.computeWatts(startMillis + 500) : 0,
           nowMillis);
     }
     if (appliedIndex != 0
@@ -229,6 +224,11 @@ public final class BatterySession {
       setIdle(false);
       servedIndex = 0;
     }
+  }
+
+  /** Returns false if the latest reading may follow a setpoint of another gateway. */
+  boolean hasKnownCommand() {
+    return readingInstructionIndex == 0 || sent.getTimes().setpointIndex() != 0;
   }
 
   /** Another gateway may have sent the battery a later re-split of the same instruction. */
@@ -355,13 +355,9 @@ public final class BatterySession {
   }
 
   byte getPowerLimits() {
-    if (excessiveReadingCount >= ResponseMonitor.MAX_RESPONSE_SECONDS) {
-      return PowerLimits.combineLimits(PowerLimits.createFailed(1), PowerLimits.createFailed(-1));
-    }
-    int failedSign = monitor.getFailedSign();
-    return failedSign == 0
-        ? declaredLimits
-        : PowerLimits.combineLimits(declaredLimits, PowerLimits.createFailed(failedSign));
+    return excessiveReadingCount >= ResponseMonitor.MAX_DEAD_TIME_SECONDS
+        ? PowerLimits.FAILED_IN_BOTH_DIRECTIONS
+        : PowerLimits.combineLimits(declaredLimits, monitor.getFailedLimits());
   }
 
   byte computeAvailability(long inputMillis) {

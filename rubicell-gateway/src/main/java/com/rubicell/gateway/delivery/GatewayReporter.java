@@ -185,8 +185,7 @@ final class GatewayReporter {
                 scan.offsets,
                 scan.states,
                 scan.totals.getLimits(),
-                scan.newBatterySequence > acknowledgedSequence,
-                scan.totals.getLearnedLimits()));
+                scan.newBatterySequence > acknowledgedSequence));
       }
       if (scan.coverageSequence > acknowledgedSequence) {
         coverages.add(scan.totals.createCoverage(region.regionIndex));

@@ -63,9 +63,9 @@ final class InFlightSetpoints {
     SetpointTimes times = batch.times;
     long deadlineMillis =
         Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
-    if (session.appliedIndex == 0
-        || clock.toGatewayMillis(session.sent.getTimes().getEndMillis()) < deadlineMillis) {
-      session.monitor.recordInterruption();
+    long previousEndMillis = clock.toGatewayMillis(session.sent.getTimes().getEndMillis());
+    if (session.appliedIndex != 0 && previousEndMillis < nowMillis) {
+      session.monitor.recordCommand(0, previousEndMillis);
     }
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
     long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(times.startMillis()));
@@ -79,7 +79,7 @@ final class InFlightSetpoints {
 
     session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
     session.setIdle(false);
-    session.monitor.recordSetpoint(setpoint.interpolateWatts(elapsedMillis), nowMillis);
+    session.monitor.recordCommand(setpoint.interpolateWatts(elapsedMillis), nowMillis);
     session.addAttempt(times.setpointIndex(), applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.recordSent(deadlineMillis);
     limiter.recordSent(nowMillis);

@@ -108,7 +108,6 @@ final class LeaseRenewer {
       session.recordReplacedAsUnconfirmed();
       session.replacedIndexes.add(session.appliedIndex);
       session.appliedIndex = 0;
-      session.monitor.recordInterruption();
     }
     for (long index : session.drainUnconfirmedIndexes(endIndex)) {
       sink.sendRenewal(session, createRenewal(session, index, 0), true);

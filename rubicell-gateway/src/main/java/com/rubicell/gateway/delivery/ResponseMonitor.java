@@ -1,72 +1,89 @@
 package com.rubicell.gateway.delivery;
 
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.model.dispatch.PowerLimits;
+
 /**
- * Learns from one battery's readings how much of its setpoint it delivers.
- *
- * <p>An inverter responds late and ramps, so a reading is evidence only once the battery has had
- * its time and its output has stopped rising. Until then the last evidence stands. The leader's
- * trim therefore never reacts to a response that is still to come, whatever the delay. A battery
- * that never has that time is judged by a {@link ResponseWindow}. See journal/control-loop.md.
+ * Finds the range of commands to which one battery may still be responding, and whether it has
+ * stopped following them. It judges no loss: the leader does that from the region's sums. See
+ * journal/control-loop.md.
  */
 final class ResponseMonitor {
-  /** The longest dead time and ramp of a healthy battery. */
-  static final int MAX_RESPONSE_SECONDS = 45;
+  /** The longest dead time of a healthy battery. */
+  static final int MAX_DEAD_TIME_SECONDS = 45;
+
+  /** Covers the phase of a command within its second, and the age of a reading. */
+  private static final int TOLERANCE_SECONDS = 2;
+
+  private static final int MAX_RESPONSE_SECONDS = MAX_DEAD_TIME_SECONDS + 2 * TOLERANCE_SECONDS;
 
   /** Nearly all batteries have begun to respond by this time. */
-  private static final int USUAL_RESPONSE_SECONDS = 6;
-
-  /**
-   * Covers the phase of a setpoint within its second, at the measurement of a delay and at its use.
-   */
-  private static final int DELAY_TOLERANCE_SECONDS = 2;
+  private static final int USUAL_RESPONSE_SECONDS = 12;
 
   /** Inverters deliver nothing of a smaller setpoint. */
   private static final int MIN_WATTS = 100;
 
-  /**
-   * An ordinary inverter delivers at least 92%. A larger loss is a limit, which lower power
-   * escapes.
-   */
-  static final int ORDINARY_RATIO = 942;
+  /** A meter may count in steps of up to 10 Wh. This adds a tenth for an inverter's loss. */
+  private static final int MAX_METER_STEP_JOULES = 40_000;
 
   /** A failure is reported for this long after its last evidence, which covers a failover. */
   private static final int FAILURE_REPORT_SECONDS = 5;
 
-  static final int RATIO_SCALE = 1024;
-  private static final long NO_STEP = Long.MIN_VALUE;
+  /** After a longer time without a reading, the commands in it are not averaged. */
+  private static final int MAX_READING_INTERVAL_MILLIS = 3_000;
 
-  private final ResponseWindow window = new ResponseWindow();
-  private final RecentPeak recentPeak = new RecentPeak();
-  private final SaturationDetector exportSaturation = new SaturationDetector();
-  private final SaturationDetector importSaturation = new SaturationDetector();
-  private long lastSecond;
-  private int outputWatts;
+  /** The mean command since the previous reading, and the output in the latest one. */
+  int meanCommandWatts;
+
+  int outputWatts;
+
+  /** The range of the commands to which the battery may still be responding. */
+  int minCommandWatts;
+
+  int maxCommandWatts;
+
+  /** The time from a command to the end of the battery's response, or its upper bound. */
+  private int responseSeconds = MAX_RESPONSE_SECONDS;
+
+  private boolean isResponseMeasured;
+
   private int commandWatts;
-  private long commandSecond;
+  private long commandMillis;
+  private long commandMillijoules;
+  private long readingMillis;
 
-  /** The second and the output at which the last command after a settled one was given. */
-  private long stepSecond = NO_STEP;
+  /** The range of the commands since {@link #rangeSecond}, which will replace the present one. */
+  private int nextMinWatts;
+
+  private int nextMaxWatts;
+  private long rangeSecond;
+
+  private long lastSecond;
+  private int lastJoules;
+  private int lastCommandWatts;
+  private int steadyReadingCount;
+
+  /** Whether the output is still at {@link #stepWatts}, where it was before a large change. */
+  private boolean isAwaitingResponse;
 
   private int stepWatts;
-  private int delaySeconds = MAX_RESPONSE_SECONDS;
-  private boolean isSettled = true;
-  private boolean isInterrupted;
-  private int unsettledSeconds;
-  private int belowLimitSeconds;
+  private long stepSecond;
 
-  /** Whether the battery had settled to the previous command. */
-  private boolean wasSettled = true;
+  /** What has been counted for readings of 0 J, and the limit of that: the last other reading. */
+  private int creditedJoules;
 
-  // The last evidence, as magnitudes.
-  private int ratio = RATIO_SCALE;
-  private int provenWatts;
-  private boolean isProvisional;
+  private int maxCreditJoules;
 
-  /** For how long the battery has delivered nothing in the direction of its command. */
+  private boolean hasOutputReading;
+  private boolean hasFineMeter;
+
+  /** The consecutive readings that contradict their commands, and the energy of those. */
   private int failedSeconds;
 
+  private long failedJoules;
   private boolean hasEarlierFailure;
-  private int failedSign;
+  private boolean ignoresCommands;
+  private byte failedLimits;
   private long failedSecond;
 
   /** Returns whether a reading shows no output. An idle inverter still draws a few watts. */
@@ -74,146 +91,65 @@ final class ResponseMonitor {
     return Math.abs((long) joules) < MIN_WATTS;
   }
 
-  static long computeRatio(long delivered, long commanded) {
-    return (delivered * RATIO_SCALE + commanded / 2) / commanded;
+  /** Records the power that the battery should have from {@code timeMillis} on. */
+  void recordCommand(int watts, long timeMillis) {
+    commandMillijoules += commandWatts * (timeMillis - commandMillis);
+    commandMillis = timeMillis;
+    if (watts == commandWatts) {
+      return;
+    }
+    if (minCommandWatts == maxCommandWatts) {
+      startRange(watts, lastSecond + 1);
+    }
+    if (Integer.signum(watts) != Integer.signum(commandWatts)) {
+      creditedJoules = 0;
+      maxCreditJoules = 0;
+      failedSeconds = 0;
+      failedJoules = 0;
+    }
+    commandWatts = watts;
+    minCommandWatts = Math.min(minCommandWatts, watts);
+    maxCommandWatts = Math.max(maxCommandWatts, watts);
+    nextMinWatts = Math.min(nextMinWatts, watts);
+    nextMaxWatts = Math.max(nextMaxWatts, watts);
   }
 
-  /**
-   * Records a live reading.
-   *
-   * @param setpointWatts the power that the battery was following in that second
-   * @param sentSecond when that setpoint was sent
-   */
-  void recordReading(long second, int joules, int setpointWatts, long sentSecond, long nowMillis) {
+  /** Records a live reading, and the command that is in force. */
+  void recordReading(long second, int joules, int watts, long nowMillis) {
     if (second == lastSecond) {
       return;
     }
-    window.recordCommand(setpointWatts, nowMillis);
-    exportSaturation.recordReading(Math.max(0, joules), Math.max(0, setpointWatts));
-    importSaturation.recordReading(Math.max(0, -joules), Math.max(0, -setpointWatts));
-    boolean isFalling = Math.abs((long) joules) < Math.abs((long) outputWatts);
-    recordResponse(second, joules, setpointWatts, sentSecond);
-    recentPeak.advanceTo(
-        second, Math.min(delaySeconds, USUAL_RESPONSE_SECONDS) + DELAY_TOLERANCE_SECONDS);
-    recentPeak.recordSetpoint(setpointWatts);
-    unsettledSeconds = isSettled ? 0 : unsettledSeconds + 1;
-    if (window.recordReading(second, joules, isSettled)) {
-      if (window.hasOrdinaryRatio(setpointWatts)) {
-        replaceEvidence(window.getRatio());
-      } else if (ratio >= ORDINARY_RATIO) {
-        replaceEvidence(RATIO_SCALE);
-      }
-    }
-    if (ratio < ORDINARY_RATIO
-        && !isSettled
-        && disprovesLoss(joules, window.getPeakCommandWatts())) {
-      replaceEvidence(RATIO_SCALE);
-    }
-    // On a falling ramp, the output is never as high as a recent peak would allow.
-    belowLimitSeconds = isFollowingBelowLimit(joules, setpointWatts) ? belowLimitSeconds + 1 : 0;
-    // A battery that does not settle renews no evidence, so its loss is tested against fewer
-    // setpoints. A falling output may still be the ramp from an older one.
-    if (unsettledSeconds > delaySeconds + DELAY_TOLERANCE_SECONDS && !isFalling) {
-      window.recordRecentPeak(joules, recentPeak.getWatts());
-      if (disprovesLoss(joules, recentPeak.getWatts())) {
-        replaceEvidence(RATIO_SCALE);
-      }
-    }
-  }
-
-  /**
-   * Returns whether the output exceeds what the evidence predicts for {@code peakWatts}. The margin
-   * for noise is a quarter of the loss plus 1/128 of {@code peakWatts}, and at most 1/16 of it.
-   */
-  private boolean disprovesLoss(int joules, long peakWatts) {
-    long expectedWatts = estimateOutputWatts(peakWatts);
-    long marginWatts = Math.min((peakWatts - expectedWatts) / 4 + peakWatts / 128, peakWatts / 16);
-    return ratio < RATIO_SCALE
-        && (long) Integer.signum(commandWatts) * joules > expectedWatts + marginWatts;
-  }
-
-  /** Returns whether the output has left the limit that it had reached, and shows no loss. */
-  private boolean isFollowingBelowLimit(int joules, int setpointWatts) {
-    long deliveredWatts = (long) Integer.signum(setpointWatts) * joules;
-    long magnitude = Math.abs((long) setpointWatts);
-    return ratio < ORDINARY_RATIO
-        && magnitude >= MIN_WATTS
-        && deliveredWatts < provenWatts - provenWatts / 64
-        && deliveredWatts >= magnitude - magnitude / 64;
-  }
-
-  private void replaceEvidence(int newRatio) {
-    ratio = newRatio;
-    provenWatts = 0;
-    isProvisional = false;
-  }
-
-  private void recordResponse(long second, int joules, int setpointWatts, long sentSecond) {
-    int sign = Integer.signum(setpointWatts);
-    long magnitude = Math.abs((long) setpointWatts);
-    long deliveredWatts = (long) sign * joules;
-    // A slow ramp must not keep the battery from settling.
-    long toleranceWatts = sentSecond >= lastSecond ? 0 : magnitude / 32;
-    if (isInterrupted || Math.abs((long) setpointWatts - commandWatts) > toleranceWatts) {
-      changeCommand(setpointWatts, Math.max(second, sentSecond));
-    }
-    measureDelay(second, joules);
-    boolean isMoving =
-        Math.abs((long) joules - outputWatts) > magnitude / 128
-            && Math.abs((long) joules - setpointWatts)
-                < Math.abs((long) outputWatts - setpointWatts);
+    long previousErrorWatts = (long) outputWatts - lastCommandWatts;
+    lastSecond = second - 1;
+    // A change that was not sent is a profile's, and holds for this reading's second.
+    recordCommand(watts, commandMillis);
+    recordCommand(watts, nowMillis);
     lastSecond = second;
-    failedSecond = Math.min(failedSecond, second);
-    outputWatts = joules;
-    if (magnitude == 0) {
-      // The response to a short command may still be to come.
-      isSettled =
-          isStandby(joules)
-              && (wasSettled || second - commandSecond >= delaySeconds + DELAY_TOLERANCE_SECONDS);
-      return;
-    }
-    boolean hasOutput = 10 * deliveredWatts >= magnitude;
-    failedSeconds = hasOutput || magnitude < MIN_WATTS ? 0 : failedSeconds + 1;
-    hasEarlierFailure &= !hasOutput;
-    if (failedSeconds >= MAX_RESPONSE_SECONDS / (hasEarlierFailure ? 2 : 1)) {
-      failedSign = sign;
-      failedSecond = second;
-    }
-    long ageSeconds = second - commandSecond;
-    // An inverter may take longer to start than to change its power.
-    boolean isDelayKnown = hasOutput && delaySeconds < MAX_RESPONSE_SECONDS;
-    if (!isMoving) {
-      isSettled |=
-          ageSeconds
-              >= (isDelayKnown ? delaySeconds + DELAY_TOLERANCE_SECONDS : MAX_RESPONSE_SECONDS);
-      if (isSettled
-          || (!isDelayKnown
-              && ageSeconds >= USUAL_RESPONSE_SECONDS
-              && !window.hasOrdinaryRatio(setpointWatts))) {
-        // The clamp bounds the effect of wrong telemetry to the battery's own share.
-        provenWatts =
-            Math.clamp(deliveredWatts, 0, (int) Math.min(Integer.MAX_VALUE, magnitude * 21 / 20));
-        ratio = (int) computeRatio(provenWatts, magnitude);
-        isProvisional = !isSettled;
-      }
-    }
-  }
+    long intervalMillis = nowMillis - readingMillis;
+    meanCommandWatts =
+        minCommandWatts == maxCommandWatts
+                || intervalMillis <= 0
+                || intervalMillis > MAX_READING_INTERVAL_MILLIS
+            ? watts
+            : Math.clamp(commandMillijoules / intervalMillis, minCommandWatts, maxCommandWatts);
+    commandMillijoules = 0;
+    readingMillis = nowMillis;
 
-  /**
-   * Records a new setpoint, which may reverse the direction and restore it between two readings.
-   */
-  void recordSetpoint(int setpointWatts, long nowMillis) {
-    window.recordCommand(setpointWatts, nowMillis);
-    recentPeak.recordSetpoint(setpointWatts);
-    isInterrupted |= setpointWatts != commandWatts;
-    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
-      failedSeconds = 0;
+    if (watts != lastCommandWatts) {
+      beginChange(watts);
     }
-  }
-
-  /** Treats the next reading as the first of a command, because its second may be partial. */
-  void recordInterruption() {
-    isInterrupted = true;
+    recordFailure(joules);
+    if (isAwaitingResponse) {
+      measureDeadTime(joules);
+    }
+    outputWatts = spreadMeterStep(joules);
+    if (minCommandWatts != maxCommandWatts && !isAwaitingResponse) {
+      narrowRange(previousErrorWatts);
+    }
+    steadyReadingCount =
+        Math.abs((long) joules - lastJoules) < MIN_WATTS ? Math.min(2, steadyReadingCount + 1) : 0;
+    lastJoules = joules;
+    lastCommandWatts = watts;
   }
 
   /**
@@ -222,74 +158,156 @@ final class ResponseMonitor {
    */
   void recordEarlierFailure() {
     hasEarlierFailure = true;
-    if (failedSeconds >= MAX_RESPONSE_SECONDS / 2) {
-      failedSign = Integer.signum(commandWatts);
+    if (hasFailed()) {
+      failedLimits = PowerLimits.createFailed(Integer.signum(lastCommandWatts));
       failedSecond = Long.MAX_VALUE;
     }
   }
 
-  /**
-   * Returns the magnitude by which the battery is expected to miss a setpoint once it has settled.
-   */
-  long estimateLossWatts(int setpointWatts) {
-    // The evidence stays, because a late battery with a real loss also meets falling setpoints.
-    if (belowLimitSeconds >= USUAL_RESPONSE_SECONDS) {
-      return 0;
+  /** Returns the directions in which the battery has proved not to follow, as power limits. */
+  byte getFailedLimits() {
+    return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedLimits : PowerLimits.NONE;
+  }
+
+  /** Returns whether the battery has shown no response in the time that most need. */
+  boolean isOverdue() {
+    return (isAwaitingResponse || !isResponseMeasured)
+        && lastSecond - stepSecond >= USUAL_RESPONSE_SECONDS;
+  }
+
+  /** Returns whether the battery is known to need more time than most. */
+  boolean isSlow() {
+    return isResponseMeasured && responseSeconds > 2 * USUAL_RESPONSE_SECONDS;
+  }
+
+  /** Returns whether the output is the battery's own choice, and no response to a command. */
+  boolean isReleased(boolean isInstructed) {
+    return commandWatts == 0
+        && (ignoresCommands || (!isInstructed && minCommandWatts == maxCommandWatts));
+  }
+
+  /** Returns whether every reading has been a whole number of watt-hours. */
+  boolean hasCoarseMeter() {
+    return hasOutputReading && !hasFineMeter;
+  }
+
+  int getMaxResponseSeconds() {
+    return isAwaitingResponse ? MAX_RESPONSE_SECONDS : responseSeconds;
+  }
+
+  private void beginChange(int watts) {
+    boolean hasNewSign = Integer.signum(watts) != Integer.signum(lastCommandWatts);
+    // An inverter may take longer to start than to change its power. Within one direction, it may
+    // be at a limit, and never move.
+    if (!isAwaitingResponse && steadyReadingCount == 2 && (hasNewSign || !isResponseMeasured)) {
+      isAwaitingResponse = true;
+      stepWatts = lastJoules;
+      stepSecond = lastSecond;
+    } else if (hasNewSign || !isAwaitingResponse) {
+      stepSecond = lastSecond;
     }
-    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts) && ratio < ORDINARY_RATIO) {
-      return 0;
-    }
-    long magnitude = Math.abs((long) setpointWatts);
-    return magnitude - estimateOutputWatts(magnitude);
   }
 
-  private long estimateOutputWatts(long magnitude) {
-    return Math.clamp(
-        provenWatts,
-        magnitude * ratio / RATIO_SCALE,
-        magnitude * Math.max(ratio, ORDINARY_RATIO) / RATIO_SCALE);
-  }
-
-  /** Returns the magnitude at which the output saturates in the direction of {@code sign}, or 0. */
-  int getLearnedLimitWatts(int sign) {
-    return (sign > 0 ? exportSaturation : importSaturation).getLimitWatts();
-  }
-
-  /** Returns whether the loss may still be a late response. */
-  boolean isProvisional() {
-    return isProvisional;
-  }
-
-  /** Returns the sign of the direction in which the battery has proved to deliver nothing, or 0. */
-  int getFailedSign() {
-    return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedSign : 0;
-  }
-
-  private void changeCommand(int setpointWatts, long second) {
-    if (isSettled) {
-      stepSecond = second;
-      stepWatts = outputWatts;
-    }
-    if (Integer.signum(setpointWatts) != Integer.signum(commandWatts)) {
-      ratio = ratio < ORDINARY_RATIO ? RATIO_SCALE : ratio;
-      provenWatts = 0;
-      failedSeconds = 0;
-    }
-    commandWatts = setpointWatts;
-    commandSecond = second;
-    wasSettled = isSettled;
-    isSettled = false;
-    isInterrupted = false;
-  }
-
-  private void measureDelay(long second, int joules) {
+  private void measureDeadTime(int joules) {
     long requiredWatts = (long) commandWatts - stepWatts;
     long movedWatts = Long.signum(requiredWatts) * ((long) joules - stepWatts);
-    if (stepSecond != NO_STEP && movedWatts >= Math.max(MIN_WATTS, Math.abs(requiredWatts) / 8)) {
-      delaySeconds = Math.clamp(second - stepSecond, 0, MAX_RESPONSE_SECONDS);
-      stepSecond = NO_STEP;
-    } else if (isSettled) {
-      stepSecond = NO_STEP;
+    int elapsedSeconds = Math.clamp(lastSecond - stepSecond, 0, MAX_RESPONSE_SECONDS);
+    if (movedWatts >= Math.max(MIN_WATTS, Math.abs(requiredWatts) / 8)) {
+      // Only a move from standby is certainly no step of the meter, and may shorten the time.
+      responseSeconds =
+          Math.clamp(
+              elapsedSeconds + TOLERANCE_SECONDS,
+              isResponseMeasured && !isStandby(stepWatts) ? responseSeconds : 0,
+              MAX_RESPONSE_SECONDS);
+      isResponseMeasured = true;
+      isAwaitingResponse = false;
+    } else {
+      isAwaitingResponse =
+          Math.abs(requiredWatts) >= MIN_WATTS
+              && (elapsedSeconds < MAX_RESPONSE_SECONDS || (failedSeconds > 0 && !hasFailed()));
     }
+  }
+
+  /** Replaces the range once the response to the commands before the next one has ended. */
+  private void narrowRange(long previousErrorWatts) {
+    long elapsedSeconds = lastSecond - rangeSecond;
+    if (elapsedSeconds >= 0 && elapsedSeconds < responseSeconds) {
+      return;
+    }
+    long progressWatts = Math.abs(previousErrorWatts) - Math.abs((long) outputWatts - commandWatts);
+    if (progressWatts > ((long) maxCommandWatts - minCommandWatts) / 64 + MIN_WATTS / 4
+        && elapsedSeconds < MAX_RESPONSE_SECONDS) {
+      if (nextMinWatts == nextMaxWatts) {
+        responseSeconds = Math.clamp(elapsedSeconds, responseSeconds, MAX_RESPONSE_SECONDS);
+      }
+      return;
+    }
+    minCommandWatts = nextMinWatts;
+    maxCommandWatts = nextMaxWatts;
+    startRange(commandWatts, lastSecond);
+  }
+
+  private void startRange(int watts, long second) {
+    nextMinWatts = watts;
+    nextMaxWatts = watts;
+    rangeSecond = second;
+  }
+
+  /**
+   * A meter reads 0 J between its steps. Such seconds count as commanded, up to one step, and the
+   * next reading counts for as much less. The sum stays exact.
+   */
+  private int spreadMeterStep(int joules) {
+    if (joules != 0) {
+      hasOutputReading = true;
+      hasFineMeter = hasFineMeter || joules % RegionOutput.JOULES_PER_WATT_HOUR != 0;
+      long watts = (long) joules - creditedJoules;
+      creditedJoules = 0;
+      maxCreditJoules =
+          Math.clamp((long) Integer.signum(commandWatts) * joules, 0, MAX_METER_STEP_JOULES);
+      return Math.clamp(watts, -Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+    int previousJoules = creditedJoules;
+    creditedJoules =
+        Math.clamp((long) creditedJoules + commandWatts, -maxCreditJoules, maxCreditJoules);
+    return creditedJoules - previousJoules;
+  }
+
+  /**
+   * Counts readings with almost none of the command, far more than it, or no response to a stop.
+   */
+  private void recordFailure(int joules) {
+    long magnitude = Math.abs((long) commandWatts);
+    long sign = Integer.signum(commandWatts);
+    // One high reading may be the step of a meter.
+    boolean isFailing =
+        magnitude < MIN_WATTS
+            ? isAwaitingResponse && !isStandby(joules)
+            : 10 * sign * joules < magnitude
+                || Math.min(sign * joules, sign * lastJoules) > 2 * magnitude + 5 * MIN_WATTS;
+    failedSecond = Math.min(failedSecond, lastSecond);
+    if (!isFailing) {
+      failedSeconds = 0;
+      failedJoules = 0;
+      hasEarlierFailure &= magnitude < MIN_WATTS;
+      ignoresCommands &= magnitude < MIN_WATTS;
+      return;
+    }
+    failedSeconds++;
+    // Only a reading of 0 J can lie between two steps of a meter.
+    failedJoules += joules == 0 ? magnitude : MAX_METER_STEP_JOULES;
+    if (hasFailed()) {
+      ignoresCommands = true;
+      failedSecond = lastSecond;
+      failedLimits =
+          sign * joules < magnitude
+              ? PowerLimits.createFailed((int) sign)
+              : PowerLimits.FAILED_IN_BOTH_DIRECTIONS;
+    }
+  }
+
+  private boolean hasFailed() {
+    return failedSeconds >= (hasEarlierFailure ? MAX_DEAD_TIME_SECONDS / 2 : MAX_RESPONSE_SECONDS)
+        && failedJoules >= MAX_METER_STEP_JOULES;
   }
 }

@@ -1,17 +1,14 @@
 package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
-import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /** The sums over the reporting sessions of one region, collected during one scan. */
 final class ScanTotals {
@@ -27,16 +24,23 @@ final class ScanTotals {
 
   private final IntArrayList limitedOffsets = new IntArrayList();
   private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
-  private final List<LearnedLimit> learnedLimits = new ArrayList<>();
   private final BitSet steadyOffsets = new BitSet();
   private final BitSet overdueRows = new BitSet();
   private final IntArrayList recentOffsets = new IntArrayList();
   private final IntArrayList recentMeteredWatts = new IntArrayList();
   private final IntArrayList recentDeliveredWatts = new IntArrayList();
   private long deliveredWatts;
-  private long commandedWatts;
-  private long lossWatts;
-  private long provisionalLossWatts;
+  private long uninstructedWatts;
+  private long releasedWatts;
+  private long commandWatts;
+  private long responseWatts;
+  private long minCommandWatts;
+  private long maxCommandWatts;
+  private long overdueWatts;
+  private long slowWatts;
+  private int coarseReleasedCount;
+  private int coarseMeterCount;
+  private int responseSeconds;
 
   /** Adds a session whose offset is above all earlier ones. */
   void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {
@@ -56,19 +60,11 @@ final class ScanTotals {
       limitedOffsets.add(session.offset);
       limits.write(sessionLimits);
     }
-    for (int sign = -1; sign <= 1; sign += 2) {
-      int limitWatts = session.monitor.getLearnedLimitWatts(sign);
-      if (limitWatts > 0) {
-        learnedLimits.add(new LearnedLimit(session.offset, sign * limitWatts));
-      }
-    }
-    int setpointWatts =
-        session.appliedIndex == 0 ? 0 : session.sent.computeWatts(journalTimeMillis);
     int outputWatts = 0;
     if (!hasReading) {
-      outputWatts = session.hasAppliedLastSent() ? setpointWatts : 0;
+      outputWatts = session.hasAppliedLastSent() ? session.sent.computeWatts(journalTimeMillis) : 0;
     } else if (session.readingInstructionIndex != 0) {
-      outputWatts = session.meteredWatts;
+      outputWatts = session.hasKnownCommand() ? session.monitor.outputWatts : session.meteredWatts;
     }
     deliveredWatts += outputWatts;
     boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
@@ -80,24 +76,53 @@ final class ScanTotals {
     } else {
       steadyOffsets.set(session.offset);
     }
-    commandedWatts += Math.abs((long) setpointWatts);
-    if (session.monitor.isProvisional()) {
-      provisionalLossWatts += session.monitor.estimateLossWatts(setpointWatts);
-    } else {
-      lossWatts += session.monitor.estimateLossWatts(setpointWatts);
+    if (hasReading && session.hasKnownCommand()) {
+      addResponse(session.monitor, session.readingInstructionIndex != 0);
     }
   }
 
+  private void addResponse(ResponseMonitor monitor, boolean isInstructed) {
+    uninstructedWatts += isInstructed ? 0 : monitor.outputWatts;
+    int coarseCount = monitor.hasCoarseMeter() ? 1 : 0;
+    if (monitor.isReleased(isInstructed)) {
+      coarseReleasedCount += coarseCount;
+      releasedWatts += monitor.outputWatts;
+      return;
+    }
+    coarseMeterCount += coarseCount;
+    commandWatts += monitor.meanCommandWatts;
+    responseWatts += monitor.outputWatts;
+    if (monitor.isOverdue()) {
+      minCommandWatts += monitor.meanCommandWatts;
+      maxCommandWatts += monitor.meanCommandWatts;
+      overdueWatts += (long) monitor.maxCommandWatts - monitor.minCommandWatts;
+    } else {
+      minCommandWatts += monitor.minCommandWatts;
+      maxCommandWatts += monitor.maxCommandWatts;
+      slowWatts += monitor.isSlow() ? Math.abs((long) monitor.meanCommandWatts) : 0;
+    }
+    responseSeconds = Math.max(responseSeconds, monitor.getMaxResponseSeconds());
+  }
+
   RegionOutput getOutput() {
-    return new RegionOutput(deliveredWatts, commandedWatts, lossWatts, provisionalLossWatts);
+    return new RegionOutput(
+        deliveredWatts,
+        uninstructedWatts,
+        releasedWatts,
+        coarseReleasedCount,
+        new RegionOutput.Response(
+            commandWatts,
+            responseWatts,
+            minCommandWatts,
+            maxCommandWatts,
+            overdueWatts,
+            slowWatts,
+            coarseMeterCount,
+            responseSeconds));
   }
 
   GatewayReport.Limits getLimits() {
     return new GatewayReport.Limits(limitedOffsets.toIntArray(), limits.toByteArray());
-  }
-
-  List<LearnedLimit> getLearnedLimits() {
-    return learnedLimits;
   }
 
   GatewayReport.Coverage createCoverage(int regionIndex) {
@@ -118,7 +143,6 @@ final class ScanTotals {
 
   boolean hasSameLimits(ScanTotals other) {
     return limitedOffsets.equals(other.limitedOffsets)
-        && learnedLimits.equals(other.learnedLimits)
         && Arrays.equals(limits.toByteArray(), other.limits.toByteArray());
   }
 }

@@ -67,7 +67,7 @@ final class SentSetpoint {
   }
 
   /** Returns whether the power changes its slope or ends in the interval. */
-  boolean hasPointBetween(long fromMillis, long toMillis) {
+  private boolean hasPointBetween(long fromMillis, long toMillis) {
     for (int point = 1; point < times.getPointCount(); point++) {
       if (times.getPointMillis(point) > fromMillis) {
         return times.getPointMillis(point) < toMillis;

@@ -1,42 +1,82 @@
 package com.rubicell.gateway.delivery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
-import java.util.function.IntUnaryOperator;
+import com.rubicell.model.dispatch.PowerLimits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseMonitorTest {
-  /** The inverter delivers 85% after 3 s, so it meets its setpoints on a steep falling ramp. */
-  @Test
-  void keepsALargeLossThroughAFallingRamp() {
-    var monitor = new ResponseMonitor();
-    IntUnaryOperator setpointWatts = second -> 5_000 - 300 * Math.max(0, second - 20);
-    for (int second = 1; second <= 34; second++) {
-      int joules = second <= 3 ? 0 : setpointWatts.applyAsInt(second - 3) * 85 / 100;
-      monitor.recordReading(second, joules, setpointWatts.applyAsInt(second), 0, second * 1000L);
-    }
-    monitor.recordReading(35, 1_190, 5_000, 0, 35_000);
-    assertEquals(750, (double) monitor.estimateLossWatts(5_000), 5);
+  private final ResponseMonitor monitor = new ResponseMonitor();
+  private long second;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20, 45})
+  void keepsAnOldCommandInItsRangeForTheMeasuredDeadTime(int deadTimeSeconds) {
+    recordReadings(3, 0, 0);
+    recordReadings(deadTimeSeconds, 0, 3_000);
+    recordReadings(10, 3_000, 3_000);
+    assertEquals(3_000, monitor.minCommandWatts);
+
+    recordReadings(deadTimeSeconds + 1, 3_000, 1_000);
+    assertEquals(3_000, monitor.maxCommandWatts);
+    recordReadings(4, 1_000, 1_000);
+    assertEquals(1_000, monitor.maxCommandWatts);
+    assertEquals(PowerLimits.NONE, monitor.getFailedLimits());
   }
 
-  /** A write to a full pipe would block the gateway's node thread. */
-  @Test
-  void learnsALossWithoutWritingToStandardOutput() {
-    var monitor = new ResponseMonitor();
-    var output = new ByteArrayOutputStream();
-    PrintStream original = System.out;
-    System.setOut(new PrintStream(output, true, UTF_8));
-    try {
-      for (int second = 1; second <= 10; second++) {
-        monitor.recordReading(second, 1_440, 1_536, 0, second * 1000L);
-      }
-    } finally {
-      System.setOut(original);
+  @ParameterizedTest
+  @CsvSource({"3600, 750", "36000, 750", "36000, 150", "36000, -4000"})
+  void takesTheStepsOfAMeterForNoLossAndNoFailure(int stepJoules, int watts) {
+    recordReadings(3, 0, 0);
+    long outputJoules = 0;
+    for (long elapsed = 1; elapsed <= 1_000; elapsed++) {
+      long stepCount = elapsed * watts / stepJoules - (elapsed - 1) * watts / stepJoules;
+      recordReadings(1, (int) stepCount * stepJoules, watts);
+      assertEquals(PowerLimits.NONE, monitor.getFailedLimits(), "second " + elapsed);
+      outputJoules += elapsed > 500 ? monitor.outputWatts : 0;
     }
-    assertEquals(96, monitor.estimateLossWatts(1_536));
-    assertEquals("", output.toString(UTF_8));
+    assertEquals(500.0 * watts, (double) outputJoules, Math.abs(watts));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 0, -1_500})
+  void flagsAnInverterThatKeepsItsOutput(int commandWatts) {
+    recordReadings(60, 5_000, 5_000);
+    recordReadings(45, 5_000, commandWatts);
+    assertEquals(PowerLimits.NONE, monitor.getFailedLimits());
+    recordReadings(5, 5_000, commandWatts);
+    assertEquals(
+        commandWatts < 0 ? PowerLimits.createFailed(-1) : PowerLimits.FAILED_IN_BOTH_DIRECTIONS,
+        monitor.getFailedLimits());
+  }
+
+  @Test
+  void doesNotFlagAReleasedBatteryThatServesItsHome() {
+    recordReadings(60, 5_000, 5_000);
+    for (int i = 0; i < 120; i++) {
+      recordReadings(1, 1_000, 0);
+      assertEquals(PowerLimits.NONE, monitor.getFailedLimits());
+    }
+  }
+
+  @Test
+  void averagesTheCommandsBetweenTwoReadings() {
+    recordReadings(3, 1_000, 1_000);
+    monitor.recordCommand(5_000, second * 1000 + 250);
+    monitor.recordCommand(1_000, second * 1000 + 750);
+    recordReadings(1, 3_000, 1_000);
+    assertEquals(3_000, monitor.meanCommandWatts);
+    assertTrue(monitor.maxCommandWatts >= 5_000);
+  }
+
+  private void recordReadings(int readingCount, int joules, int commandWatts) {
+    for (int i = 0; i < readingCount; i++) {
+      second++;
+      monitor.recordReading(second, joules, commandWatts, second * 1000);
+    }
   }
 }

@@ -17,6 +17,8 @@ import java.util.List;
  * @param deratedPercent the share of batteries that are limited to {@code deratingPercent} of their
  *     rating; each draws this again after {@code deratingSeconds}
  * @param failedPercent the share of batteries that confirm setpoints and deliver nothing
+ * @param stuckPercent the share that confirm setpoints and keep one output within their ratings
+ * @param meterStepPercent the share of meters that count in steps of {@code meterStepJoules}
  */
 public record BatteryModel(
     Range deadTimeSeconds,
@@ -31,7 +33,10 @@ public record BatteryModel(
     double deratedPercent,
     Range deratingPercent,
     Range deratingSeconds,
-    double failedPercent) {
+    double failedPercent,
+    double stuckPercent,
+    double meterStepJoules,
+    double meterStepPercent) {
   public static final BatteryModel FIELD =
       new BatteryModel(
           new Range(0.2, 3),
@@ -46,7 +51,10 @@ public record BatteryModel(
           5,
           new Range(40, 80),
           new Range(120, 480),
-          0.5);
+          0.5,
+          0,
+          0,
+          100);
   public static final BatteryModel IDEAL =
       FIELD.withParameters(
           "dead_time_s=0;slow_percent=0;ramp_s=0;output_percent=100;min_output_w=0;"
@@ -82,7 +90,10 @@ public record BatteryModel(
                 "derated_percent",
                 "derating_percent",
                 "derating_s",
-                "failed_percent"));
+                "failed_percent",
+                "stuck_percent",
+                "meter_step_j",
+                "meter_step_percent"));
     return new BatteryModel(
         parameters.getRange("dead_time_s", deadTimeSeconds, MAX_SECONDS),
         parameters.getDouble("slow_percent", slowPercent, 100),
@@ -96,6 +107,9 @@ public record BatteryModel(
         parameters.getDouble("derated_percent", deratedPercent, 100),
         parameters.getRange("derating_percent", deratingPercent, 100),
         parameters.getRange("derating_s", deratingSeconds, MAX_SECONDS),
-        parameters.getDouble("failed_percent", failedPercent, 100));
+        parameters.getDouble("failed_percent", failedPercent, 100),
+        parameters.getDouble("stuck_percent", stuckPercent, 100),
+        parameters.getDouble("meter_step_j", meterStepJoules, 1_000_000),
+        parameters.getDouble("meter_step_percent", meterStepPercent, 100));
   }
 }

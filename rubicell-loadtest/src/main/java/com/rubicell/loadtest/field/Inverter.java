@@ -26,6 +26,12 @@ public final class Inverter {
    */
   private final @Nullable LongArrayFIFOQueue delayedCommands;
 
+  /** The output of an inverter that ignores its commands, or NaN. */
+  private final double stuckWatts;
+
+  private final int meterStepJoules;
+
+  private long uncountedJoules;
   private long timeMillis;
   private double newestCommandWatts;
   private double effectiveCommandWatts;
@@ -54,6 +60,23 @@ public final class Inverter {
     drawDerating();
     // A random phase, so that the fleet does not change its ratings together.
     ratingChangeMillis = (long) (ratingChangeMillis * random.nextDouble());
+    // Without these parameters nothing more is drawn, so that a seed gives the same fleet as ever.
+    stuckWatts =
+        model.stuckPercent() > 0 && drawChance(model.stuckPercent())
+            ? random.nextInt(-battery.maxChargeWatts(), battery.maxDischargeWatts() + 1)
+            : Double.NaN;
+    meterStepJoules =
+        model.meterStepJoules() > 1 && drawChance(model.meterStepPercent())
+            ? (int) model.meterStepJoules()
+            : 1;
+    uncountedJoules = meterStepJoules > 1 ? random.nextInt(meterStepJoules) : 0;
+  }
+
+  /** Adds energy to the meter's counter, and returns by how much its whole steps have changed. */
+  public int countEnergy(int joules) {
+    long totalJoules = uncountedJoules + joules;
+    uncountedJoules = Math.floorMod(totalJoules, meterStepJoules);
+    return (int) (totalJoules - uncountedJoules);
   }
 
   public int getChargeWattHours() {
@@ -109,14 +132,16 @@ public final class Inverter {
   }
 
   private double computeTargetWatts() {
-    if (Math.abs(effectiveCommandWatts) < model.minOutputWatts()) {
+    boolean isStuck = !Double.isNaN(stuckWatts);
+    if (!isStuck && Math.abs(effectiveCommandWatts) < model.minOutputWatts()) {
       return 0;
     }
     double maxExportWatts =
         chargeMillijoules > reserveMillijoules ? battery.maxDischargeWatts() * ratingFactor : 0;
     double maxImportWatts =
         chargeMillijoules < getCapacityMillijoules() ? battery.maxChargeWatts() * ratingFactor : 0;
-    return Math.clamp(effectiveCommandWatts * gain, -maxImportWatts, maxExportWatts);
+    return Math.clamp(
+        isStuck ? stuckWatts : effectiveCommandWatts * gain, -maxImportWatts, maxExportWatts);
   }
 
   /** Returns the part of {@code outputMillijoules} that the charge allows. */

@@ -210,7 +210,7 @@ final class SimulatedBattery implements BatteryDevice {
     for (; (openSecond + 1) * 1000 <= journalTimeMillis; openSecond++) {
       integratePower(uptimeMillis - (journalTimeMillis - (openSecond + 1) * 1000));
       if (thread.isMetering && !isFirstSecond) {
-        storeReading(addMeterError((int) (energyMillijoules / 1000)));
+        storeReading(inverter.countEnergy(addMeterError((int) (energyMillijoules / 1000))));
       }
       isFirstSecond = false;
       energyMillijoules = 0;

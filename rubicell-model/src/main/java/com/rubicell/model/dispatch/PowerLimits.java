@@ -7,6 +7,7 @@ package com.rubicell.model.dispatch;
  */
 public final class PowerLimits {
   public static final byte NONE = 0;
+  public static final byte FAILED_IN_BOTH_DIRECTIONS = (byte) 0xFF;
 
   private static final int STEP_COUNT = 14;
   private static final int FAILED = 15;

@@ -9,9 +9,6 @@ import java.util.Optional;
  * @param trimWatts by point, those sums plus the shortfall, minus the accepted level
  */
 public record TrimmedResplit(Resplit resplit, long[] trimWatts) implements DispatchEntry {
-  /** The lower bound of a trim, in thousandths of the accepted level. */
-  public static final int MIN_TRIM_THOUSANDTHS = -50;
-
   public TrimmedResplit {
     Fields.requireEqual("trimWatts.length", trimWatts.length, resplit.shortfallWatts().length);
   }

@@ -9,7 +9,6 @@ import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
-import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.GatewayRegistration;
@@ -182,8 +181,10 @@ public final class DeliveryCoordinator {
   }
 
   /** Returns what the gateways report of a region, on the leader. */
-  public RegionOutput getRegionOutput(int regionIndex) {
-    return leader == null ? RegionOutput.ZERO : leader.getTelemetry(regionIndex).output();
+  public RegionTelemetry getTelemetry(int regionIndex) {
+    return leader == null
+        ? new RegionTelemetry(regionIndex, 0, 0, RegionOutput.ZERO)
+        : leader.getTelemetry(regionIndex);
   }
 
   /** Returns the metered power of the batteries that follow no setpoint, if any battery reports. */
@@ -200,11 +201,6 @@ public final class DeliveryCoordinator {
 
   public ChargeOverrun sumChargeOverrun(int regionIndex) {
     return leader == null ? ChargeOverrun.ZERO : leader.sumChargeOverrun(regionIndex);
-  }
-
-  /** Returns the limits that gateways report. A battery that two of them hold may have two. */
-  public List<LearnedLimit> listLearnedLimits(int regionIndex) {
-    return leader == null ? List.of() : leader.listLearnedLimits(regionIndex);
   }
 
   /** Returns whether a battery may follow older setpoints, although {@code latest} have ended. */

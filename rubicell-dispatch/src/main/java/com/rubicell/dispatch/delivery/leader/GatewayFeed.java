@@ -4,7 +4,6 @@ import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
-import com.rubicell.dispatch.delivery.message.LearnedLimit;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
@@ -79,7 +78,6 @@ final class GatewayFeed {
   private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
   private final Map<Integer, GatewayReport.Limits> limitsByRegion = new TreeMap<>();
-  private final Map<Integer, List<LearnedLimit>> learnedLimitsByRegion = new TreeMap<>();
   private final Map<Integer, RegionCoverage> coverageByRegion = new TreeMap<>();
   private long summaryAgeMillis;
   private int grantAgeMillis = Integer.MAX_VALUE;
@@ -180,7 +178,6 @@ final class GatewayFeed {
       RegionRoster previous = getRoster(roster.regionIndex());
       replaceRoster(roster);
       limitsByRegion.put(roster.regionIndex(), roster.limits());
-      learnedLimitsByRegion.put(roster.regionIndex(), roster.learnedLimits());
       availability.handleRosterChange(
           roster.regionIndex(), previous, getRoster(roster.regionIndex()), getService());
     }
@@ -214,10 +211,6 @@ final class GatewayFeed {
 
   GatewayReport.Limits getLimits(int regionIndex) {
     return limitsByRegion.getOrDefault(regionIndex, GatewayReport.Limits.NONE);
-  }
-
-  List<LearnedLimit> getLearnedLimits(int regionIndex) {
-    return learnedLimitsByRegion.getOrDefault(regionIndex, List.of());
   }
 
   GatewayReport.RegionSummary getSummary(int regionIndex) {

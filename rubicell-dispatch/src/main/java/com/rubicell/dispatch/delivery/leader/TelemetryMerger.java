@@ -52,6 +52,6 @@ final class TelemetryMerger {
         regionIndex,
         meteredWatts,
         batteryCount,
-        output.add(new RegionOutput(-duplicateWatts, 0, 0, 0)));
+        output.add(new RegionOutput(-duplicateWatts, 0, 0, 0, RegionOutput.Response.ZERO)));
   }
 }

@@ -3,7 +3,6 @@ package com.rubicell.dispatch.delivery.message;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
-import com.rubicell.protocol.Since;
 import java.util.List;
 
 /**
@@ -13,7 +12,7 @@ import java.util.List;
  * @param regions one element for each region that the gateway knows, by region index
  * @param appliedIndex in later regions, the gateway sent no setpoint of an entry up to this one
  */
-@MessageId(253)
+@MessageId(530)
 public record GatewayReport(
     long incarnation,
     long feedId,
@@ -22,7 +21,7 @@ public record GatewayReport(
     List<RegionSummary> regions,
     List<Roster> rosters,
     List<Result> results,
-    @Since(3) List<Coverage> coverages)
+    List<Coverage> coverages)
     implements Message {
   /**
    * The gateway's results for the region's entries below {@code finalBelowIndex} will not change.
@@ -35,9 +34,9 @@ public record GatewayReport(
       long meteredWatts,
       int reportingBatteryCount,
       RegionOutput output,
-      @Since(3) long missedIndex,
-      @Since(5) long belowReserveWattHours,
-      @Since(5) long aboveCapacityWattHours) {}
+      long missedIndex,
+      long belowReserveWattHours,
+      long aboveCapacityWattHours) {}
 
   /**
    * The batteries of one region that are attached to the gateway.
@@ -47,12 +46,7 @@ public record GatewayReport(
    *     setpoints
    */
   public record Roster(
-      int regionIndex,
-      byte[] offsets,
-      byte[] states,
-      Limits limits,
-      boolean needsSetpoints,
-      @Since(5) List<LearnedLimit> learnedLimits) {}
+      int regionIndex, byte[] offsets, byte[] states, Limits limits, boolean needsSetpoints) {}
 
   /**
    * The {@link com.rubicell.model.dispatch.PowerLimits} of the batteries that have any, by

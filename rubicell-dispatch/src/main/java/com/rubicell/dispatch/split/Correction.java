@@ -1,0 +1,47 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.model.dispatch.RegionSplit;
+import java.util.Arrays;
+
+/**
+ * How a region's setpoints differ from its level: they cover the level less {@code releasedWatts},
+ * raised by {@code trimThousandths}.
+ */
+public record Correction(int trimThousandths, long releasedWatts) {
+  public static final Correction NONE = new Correction(0, 0);
+
+  /** Gives the correction for a region's level at a time. */
+  @FunctionalInterface
+  public interface Source {
+    Correction selectCorrection(int regionIndex, Profile level, long timeMillis);
+  }
+
+  /** Returns the part of a level that the batteries with setpoints must deliver. */
+  Profile subtractReleased(Profile level) {
+    return new Profile(
+        level.startMillis(),
+        level.offsetsMillis(),
+        Arrays.stream(level.watts()).map(watts -> watts - releasedWatts).toArray());
+  }
+
+  /**
+   * Returns {@code split} with the terms that give it an instruction's level. Its setpoints may be
+   * below the corrected level because every battery is at its capacity, and so none is released.
+   */
+  RegionSplit addTerms(RegionSplit split, Profile level) {
+    long[] setpointWatts = split.levelWatts();
+    long[] correctedWatts = subtractReleased(level).addTrim(trimThousandths).watts();
+    long[] released = new long[setpointWatts.length];
+    long[] trimWatts = new long[setpointWatts.length];
+    for (int point = 0; point < released.length; point++) {
+      long missingWatts = level.watts()[point] - setpointWatts[point];
+      released[point] =
+          setpointWatts[point] == correctedWatts[point]
+              ? releasedWatts
+              : Math.clamp(missingWatts, Math.min(0, releasedWatts), Math.max(0, releasedWatts));
+      trimWatts[point] = released[point] - missingWatts;
+    }
+    return split.withTerms(released, trimWatts);
+  }
+}

@@ -1,0 +1,281 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Proportions;
+import java.math.BigInteger;
+
+/**
+ * One sample a second of a region's sums, and the bounds that they put on its gain and its released
+ * output. Each bound is the intersection of those of windows of 4, 8, 16 and more samples, up to
+ * the first that disagrees. A short window follows a change, and a long one removes noise.
+ *
+ * <p>A window's margin is the range of its samples divided by their count. That is the most that
+ * one wrong reading, or the step of a meter, can move its mean.
+ */
+final class OutputHistory {
+  /** A gain is the output divided by the command, in units of 1 / {@code GAIN_SCALE}. */
+  static final long GAIN_SCALE = 100_000;
+
+  private static final int MIN_WINDOW_LENGTH = 4;
+  private static final int MAX_WINDOW_LENGTH = 256;
+  private static final int MAX_DELAY_SECONDS = 60;
+
+  /** A sample describes setpoints that are up to this old. */
+  private static final int REPORT_DELAY_SECONDS = 3;
+
+  /** A trend in the error may go on for this long. */
+  private static final int TREND_SECONDS = 12;
+
+  private static final int CAPACITY = MAX_WINDOW_LENGTH + MAX_DELAY_SECONDS;
+
+  /** A gain that is wrong by less is not worth an entry. Settlement's default tolerance is 2%. */
+  private static final long GAIN_DEADBAND = GAIN_SCALE / 1000;
+
+  /** Overdue batteries count as lost while the late ones have at most 1/10 of the power. */
+  private static final int MAX_LATE_DIVISOR = 10;
+
+  private final Sample[] samples = new Sample[CAPACITY];
+  private int nextIndex;
+  private int sampleCount;
+
+  /** The newest samples that describe the present gain. */
+  private int gainSampleCount;
+
+  private record Sample(
+      long commandWatts,
+      long outputWatts,
+      long minCommandWatts,
+      long maxCommandWatts,
+      int responseSeconds,
+      long stepJoules,
+      long releasedWatts,
+      long releasedStepJoules) {}
+
+  /**
+   * The values that fit the samples, from {@code min} to {@code max}. Without noise, they would lie
+   * from {@code exactMin} to {@code exactMax}.
+   */
+  record Bounds(long min, long exactMin, long exactMax, long max) {
+    static final Bounds NONE =
+        new Bounds(Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    boolean contains(long value) {
+      return min <= value && value <= max;
+    }
+
+    /** Moves a value that does not fit into the margin, in proportion to how far it was outside. */
+    long correctValue(long value) {
+      if (value < min) {
+        return Math.min(Math.min(exactMin, max), min + 3 * (min - value));
+      }
+      return value > max ? Math.max(Math.max(exactMax, min), max - 3 * (value - max)) : value;
+    }
+
+    /** Returns these bounds with their middle as the value to move to. */
+    private Bounds preferMiddle() {
+      long middle = exactMin / 2 + exactMax / 2;
+      return equals(NONE) ? this : new Bounds(min, middle, middle, max);
+    }
+
+    private boolean overlaps(Bounds other) {
+      return other.min <= max && min <= other.max;
+    }
+
+    private Bounds intersect(Bounds other) {
+      Bounds lower = other.min > min ? other : this;
+      Bounds upper = other.max < max ? other : this;
+      return new Bounds(lower.min, lower.exactMin, upper.exactMax, upper.max);
+    }
+  }
+
+  /**
+   * The bounds of the gain, and the magnitudes of the least output and largest command that show
+   * it.
+   */
+  record GainEvidence(Bounds bounds, long minOutputWatts, long maxCommandWatts) {}
+
+  void addSample(RegionOutput output) {
+    RegionOutput.Response response = output.response();
+    // If many batteries are late, that is no failure of a few, and they will all respond.
+    long lateWatts = response.overdueWatts() + response.slowWatts();
+    long pendingWatts =
+        lateWatts * MAX_LATE_DIVISOR > Math.abs(response.commandWatts())
+            ? response.overdueWatts()
+            : 0;
+    samples[nextIndex] =
+        new Sample(
+            response.commandWatts(),
+            response.outputWatts(),
+            response.minCommandWatts() - pendingWatts,
+            response.maxCommandWatts() + pendingWatts,
+            Math.min(response.responseSeconds(), MAX_DELAY_SECONDS),
+            estimateStepJoules(response.coarseMeterCount()),
+            output.releasedWatts(),
+            estimateStepJoules(output.coarseReleasedCount()));
+    nextIndex = (nextIndex + 1) % CAPACITY;
+    sampleCount = Math.min(sampleCount + 1, CAPACITY);
+    gainSampleCount = Math.min(gainSampleCount + 1, CAPACITY);
+  }
+
+  /** Makes later bounds of the gain ignore the present samples, and those that are on their way. */
+  void discardGainEvidence() {
+    gainSampleCount = -REPORT_DELAY_SECONDS;
+  }
+
+  Bounds boundReleasedWatts() {
+    Bounds bounds = Bounds.NONE;
+    var window = new Window();
+    for (int age = 0; age < Math.min(sampleCount, MAX_WINDOW_LENGTH); age++) {
+      if (window.addValue(getSample(age).releasedWatts())) {
+        long meanWatts = window.sum / window.length;
+        long marginWatts =
+            Math.ceilDiv(
+                Math.max(window.getRange(), getSample(0).releasedStepJoules()), window.length);
+        var next =
+            new Bounds(meanWatts - marginWatts, meanWatts, meanWatts, meanWatts + marginWatts);
+        if (!bounds.overlaps(next)) {
+          break;
+        }
+        bounds = bounds.intersect(next);
+      }
+    }
+    return bounds;
+  }
+
+  /** Also discards the samples from before a change of the gain. */
+  GainEvidence boundGain() {
+    var evidence = new GainEvidence(Bounds.NONE, 0, 0);
+    int sign = gainSampleCount <= 0 ? 0 : Long.signum(getSample(0).commandWatts());
+    var errors = new Window();
+    var outputs = new Window();
+    var commands = new Window();
+    long minJoules = 0;
+    long maxJoules = 0;
+    int changeCount = 0;
+    int responseSeconds = 0;
+    for (int age = 0; age < Math.min(gainSampleCount, MAX_WINDOW_LENGTH); age++) {
+      Sample sample = getSample(age);
+      if (sign * sample.commandWatts() < Capacity.MIN_WATTS) {
+        break;
+      }
+      minJoules += sign * (sign > 0 ? sample.minCommandWatts() : sample.maxCommandWatts());
+      maxJoules += sign * (sign > 0 ? sample.maxCommandWatts() : sample.minCommandWatts());
+      changeCount += age > 0 && sample.commandWatts() != getSample(age - 1).commandWatts() ? 1 : 0;
+      responseSeconds = Math.max(responseSeconds, sample.responseSeconds());
+      commands.addValue(sign * sample.commandWatts());
+      outputs.addValue(sign * sample.outputWatts());
+      if (!errors.addValue(sign * (sample.outputWatts() - sample.commandWatts()))) {
+        continue;
+      }
+      long marginJoules =
+          Math.max(Math.min(errors.getRange(), outputs.getRange()), getSample(0).stepJoules());
+      // A response that the gateways took for finished shows as a trend.
+      Bounds next =
+          divideEnergy(
+              outputs.sum,
+              marginJoules + errors.getTrend() * Math.max(2, 4 * TREND_SECONDS / errors.length),
+              minJoules,
+              maxJoules);
+      if (4 * changeCount >= Math.max(errors.length, 4 * MIN_WINDOW_LENGTH)
+          && errors.length > responseSeconds / 2
+          && errors.length + responseSeconds <= sampleCount) {
+        Bounds delayed =
+            boundDelayedGain(sign, outputs, marginJoules, commands.sum, responseSeconds);
+        next = next.overlaps(delayed) ? next.intersect(delayed) : next;
+      }
+      if (!evidence.bounds().overlaps(next)) {
+        // The gain has changed, and the older samples must not return once the newer are less
+        // exact.
+        gainSampleCount = errors.length / 2;
+        break;
+      }
+      evidence =
+          new GainEvidence(
+              evidence.bounds().intersect(next),
+              Proportions.scaleValue(
+                  commands.min, Math.clamp(outputs.sum, 0, commands.sum), commands.sum),
+              commands.max);
+    }
+    return evidence;
+  }
+
+  /**
+   * While commands keep changing, no battery's range ever narrows. But a window's output is still
+   * the response to an equally long window of commands, up to {@code maxDelaySeconds} earlier.
+   */
+  private Bounds boundDelayedGain(
+      int sign, Window outputs, long marginJoules, long commandJoules, int maxDelaySeconds) {
+    var sums = new Window();
+    long joules = commandJoules;
+    sums.addValue(joules);
+    for (int age = 0; age < maxDelaySeconds; age++) {
+      joules +=
+          sign * (getSample(age + outputs.length).commandWatts() - getSample(age).commandWatts());
+      sums.addValue(joules);
+    }
+    return divideEnergy(outputs.sum, marginJoules, sums.min, sums.max).preferMiddle();
+  }
+
+  private static Bounds divideEnergy(
+      long outputJoules, long marginJoules, long minCommandJoules, long maxCommandJoules) {
+    if (minCommandJoules <= 0) {
+      return Bounds.NONE;
+    }
+    return new Bounds(
+        divideJoules(outputJoules - marginJoules, maxCommandJoules) - GAIN_DEADBAND,
+        divideJoules(outputJoules, maxCommandJoules),
+        divideJoules(outputJoules, minCommandJoules),
+        divideJoules(outputJoules + marginJoules, minCommandJoules) + GAIN_DEADBAND);
+  }
+
+  private static long divideJoules(long outputJoules, long commandJoules) {
+    return Proportions.scaleValue(
+        GAIN_SCALE, Math.clamp(outputJoules, 0, 10 * commandJoules), commandJoules);
+  }
+
+  /**
+   * Returns by how much meters of whole watt-hours can misstate a window's energy, even if none of
+   * their steps is in it. A few may be in phase, but many cancel out.
+   */
+  private static long estimateStepJoules(int meterCount) {
+    return RegionOutput.JOULES_PER_WATT_HOUR
+        * (long) Math.min(meterCount, BigInteger.valueOf(meterCount).sqrt().intValue() + 2);
+  }
+
+  private Sample getSample(int age) {
+    return samples[Math.floorMod(nextIndex - 1 - age, CAPACITY)];
+  }
+
+  /** The sum and the range of the newest values of a series. */
+  private static final class Window {
+    private int length;
+    private long sum;
+    private long newerHalfSum;
+    private long powerOfTwoSum;
+    private long min = Long.MAX_VALUE;
+    private long max = Long.MIN_VALUE;
+
+    /** Adds an older value, and returns whether the length is now one that gives a bound. */
+    boolean addValue(long value) {
+      sum += value;
+      min = Math.min(min, value);
+      max = Math.max(max, value);
+      if (Integer.bitCount(++length) > 1) {
+        return false;
+      }
+      newerHalfSum = powerOfTwoSum;
+      powerOfTwoSum = sum;
+      return length >= MIN_WINDOW_LENGTH;
+    }
+
+    long getRange() {
+      return max - min;
+    }
+
+    /** Returns the magnitude of the difference between the sums of the two halves. */
+    long getTrend() {
+      return Math.abs(2 * newerHalfSum - sum);
+    }
+  }
+}

@@ -1,5 +1,7 @@
 # A chain was still reordered across resubmissions
 
+[Sequences](../request-order.md) have since replaced this mechanism and its tests, and closed the cases that it left open.
+
 - **Found by** a model that tested [the earlier fix](request-overtakes-through-resubmission.md) on real processes.
 - **Symptom.** B1 and B2 resubmit decided requests, and A and C have the same issue time. All arrived within 50 ms, and A was accepted after C.
 

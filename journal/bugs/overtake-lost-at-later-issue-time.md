@@ -1,5 +1,7 @@
 # A chain was reordered across a request with a later issue time
 
+[Sequences](../request-order.md) have since replaced this mechanism and its tests, and closed the cases that it left open.
+
 - **Found by** a model that read the ordering code. A test in the simulated cluster confirmed it.
 - **Symptom.** In the chain A, B, C, only B was issued a millisecond later, for another region. B stopped waiting for A, and A was accepted after C.
 - **Cause.** A request inherited its predecessor's overtakes only at an equal issue time.

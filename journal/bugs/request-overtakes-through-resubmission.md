@@ -1,5 +1,7 @@
 # A request overtook the one before a resubmission
 
+[Sequences](../request-order.md) have since replaced this mechanism and its tests, and closed the cases that it left open.
+
 - **Found by** a model that fixed the order of batches. Its expected-to-fail test showed it.
 - **Symptom.** In the chain A, B, C, where B resubmits a decided request, C was journaled before a delayed A. If the wait timed out, an A of
   equal issue time was accepted after C. In a batch, an old resubmission held a cease for its own 3 s.

@@ -1,5 +1,7 @@
 # One identity's batches of stops made other identities' ceases fail
 
+[Sequences](../request-order.md) have since replaced this mechanism and its tests, and closed the cases that it left open.
+
 - **Found by** a model that tested [the limits on ceases](stream-of-ceases-stalls-dispatch.md).
 - **Symptom.** Six connections sent batches of 200 cancellations of an unknown id for 8 s, and then batches of 200 ceases.
   During the ceases, the leader changed about once a second, and a second operator's ceases were answered `pending` or `no_quorum`.

@@ -71,6 +71,7 @@ public final class ApiWarmUp {
           "regions":["*"],"price_per_mwh":"-12.50000","power_w":-250000000,"duration_s":60""",
           """
           "regions":["north"],"price_per_mwh":"135.25000","after":"previous",\
+          "client_id":"example","sequence":1,\
           "profile":[{"offset_ms":0,"power_w":9000},{"offset_ms":120000,"power_w":9000}]""",
           """
           "regions":["south","east"],"price_per_mwh":80.5,\

@@ -28,7 +28,7 @@ paths:
           description: Accepted. After this answer and from its start, no battery starts any part of an older instruction that it displaced.
           content: {application/json: {schema: {$ref: "#/components/schemas/Acceptance"}}}
         "400": {$ref: "#/components/responses/NotAccepted", description: invalid}
-        "409": {$ref: "#/components/responses/NotAccepted", description: id_conflict or out_of_order}
+        "409": {$ref: "#/components/responses/NotAccepted", description: "id_conflict, out_of_order or predecessor_missing"}
         "410": {$ref: "#/components/responses/NotAccepted", description: outcome_unknown}
         "422": {$ref: "#/components/responses/NotAccepted", description: "insufficient_capacity, unknown_region, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, too_many_unexpired, expired or issued_in_future"}
         "503": {$ref: "#/components/responses/NotAccepted", description: no_quorum or overloaded}
@@ -590,8 +590,10 @@ components:
         cease: {type: boolean, description: Must be true if present.}
         cancel: {$ref: "#/components/schemas/Id", description: The instruction to end in all its regions.}
         start_at: {type: string, format: date-time, description: At most 48 hours after issued_at. The default is on acceptance.}
-        after: {$ref: "#/components/schemas/Id", description: Wait for this instruction to be journaled first.}
+        after: {$ref: "#/components/schemas/Id", description: "Wait for this instruction to be journaled first. Without a sequence, an instruction whose wait ends first is refused as predecessor_missing, not finally."}
         after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100, description: The longest wait for that instruction to arrive.}
+        client_id: {$ref: "#/components/schemas/Id", description: Names one series of sequences of the caller. It needs sequence.}
+        sequence: {type: integer, format: int64, minimum: 0, description: "Orders the requests of one client_id that have equal issued_at. Assign it once, and keep it in every retry."}
     Acceptance:
       type: object
       required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, unsent, displaced, at_risk, receipt]
@@ -698,7 +700,7 @@ components:
         type: {type: string}
         title: {type: string}
         status: {type: integer}
-        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, forbidden, id_conflict, no_quorum, overloaded, invalid, pending, outcome_unknown]}
+        reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints, forbidden, id_conflict, predecessor_missing, no_quorum, overloaded, invalid, pending, outcome_unknown]}
         detail: {type: string}
     OutcomeEvent:
       type: object

@@ -104,7 +104,7 @@ public final class DispatchCommand {
       }
       List<OperatorInstruction.Point> profile = createProfile();
       return submission.submitRequest(
-          (client, instructionId, issuedAt) ->
+          (client, instructionId, issuedAt, sequence) ->
               client.submit(
                   new OperatorInstruction(
                       instructionId,
@@ -112,7 +112,8 @@ public final class DispatchCommand {
                       regionIds,
                       Objects.requireNonNullElse(price, BigDecimal.ZERO),
                       profile,
-                      Optional.ofNullable(startAt))));
+                      Optional.ofNullable(startAt)),
+                  sequence));
     }
 
     private List<OperatorInstruction.Point> createProfile() {
@@ -157,8 +158,8 @@ public final class DispatchCommand {
     public Integer call() throws IOException {
       Fields.requireIdentifier("TARGET", targetId);
       return submission.submitRequest(
-          (client, cancellationId, issuedAt) ->
-              client.cancelInstruction(targetId, cancellationId, issuedAt));
+          (client, cancellationId, issuedAt, sequence) ->
+              client.cancelInstruction(targetId, cancellationId, issuedAt, sequence));
     }
   }
 

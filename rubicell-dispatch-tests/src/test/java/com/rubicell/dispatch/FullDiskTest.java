@@ -71,7 +71,8 @@ class FullDiskTest {
             new CancellationRequest("stop", export.issuedAtMillis(), "export"),
             Optional.of("export"),
             100,
-            List.of("export")),
+            List.of("export"),
+            Optional.empty()),
         cancellation::complete);
     assertRefused(RefusalReason.OVERLOADED, fixture.awaitResult(first));
     assertRefused(RefusalReason.UNKNOWN_INSTRUCTION, fixture.awaitResult(cancellation));

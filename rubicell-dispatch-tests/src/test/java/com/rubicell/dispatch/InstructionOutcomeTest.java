@@ -12,6 +12,7 @@ import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
@@ -134,10 +135,16 @@ class InstructionOutcomeTest {
   void ordersChainThatArrivesReversed(String firstAfterId) {
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (int i = 9; i >= 0; i--) {
-      outcomes.addFirst(
-          fixture.startSubmission(
-              createRequestAt("i" + i, 20L * i, "north"),
-              Optional.of(i == 0 ? firstAfterId : "i" + (i - 1)).filter(id -> !id.isEmpty())));
+      outcomes.addFirst(new CompletableFuture<>());
+      // Only with a sequence is the first request accepted without its predecessor.
+      fixture.client.submitInstruction(
+          new DispatchRequest.Submit(
+                  "operator:test",
+                  createRequestAt("i" + i, 20L * i, "north"),
+                  Optional.of(i == 0 ? firstAfterId : "i" + (i - 1)).filter(id -> !id.isEmpty()))
+              .withSequence(
+                  Optional.of(new ClientSequence("a", i)).filter(_ -> !firstAfterId.isEmpty())),
+          outcomes.getFirst()::complete);
       fixture.runForMillis(5);
     }
     assertAcceptedInOrder(outcomes);
@@ -148,8 +155,12 @@ class InstructionOutcomeTest {
     var first = fixture.startSubmission(createRequestAt("a", 0, "north"), Optional.of("b"));
     var second = fixture.startSubmission(createRequestAt("b", 0, "north"), Optional.of("a"));
     var third = fixture.startSubmission(createRequestAt("c", 0, "north"), Optional.of("c"));
-    List.of(first, second, third)
-        .forEach(outcome -> assertInstanceOf(Accepted.class, fixture.awaitResult(outcome)));
+    for (var outcome : List.of(first, second)) {
+      assertEquals(
+          RefusalReason.PREDECESSOR_MISSING,
+          assertInstanceOf(DispatchReply.Refused.class, fixture.awaitResult(outcome)).reason());
+    }
+    assertInstanceOf(Accepted.class, fixture.awaitResult(third));
   }
 
   @ParameterizedTest

@@ -9,20 +9,24 @@ import com.rubicell.consensus.Admission;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.testkit.KnownIssue;
+import com.rubicell.testkit.SimulatedEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -39,82 +43,86 @@ class SubmissionOrderTest {
   @Test
   void keepsABatchInOrderAcrossADecidedId() {
     cluster.requireAccepted(createInstruction("decided", "south"));
-    var first = startSubmission(createInstruction("first", "north"), "lost", 500);
+    var first = startSubmission(createInstruction("first", "north"), "slow", 500);
     var _ = startSubmission(createInstruction("decided", "south"), "", 100, "first");
     var last = startSubmission(createInstruction("last", "north"), "", 100, "first", "decided");
+    cluster.runForMillis(300);
+    var _ = startSubmission(createInstruction("slow", "south"), "", 100);
     assertTrue(awaitIndex(first) < awaitIndex(last));
   }
 
   @Test
-  void keepsAChainInOrderAcrossAResubmission() {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    var first = startSubmission(createInstruction("first", "north"), "slow", 500);
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
-    assertFalse(first.isDone());
-    var last = startSubmission(createInstruction("last", "north"), "decided", 3_000);
-    var _ = startSubmission(createInstruction("slow", "north"), "", 100);
-    assertTrue(awaitIndex(first) < awaitIndex(last));
+  void refusesAChainWithAMissingHeadUntilItIsSubmittedAgain() {
+    var second = startSubmission(createInstruction("second", "north"), "first", 100);
+    var third = startSubmission(createInstruction("third", "north"), "second", 0);
+    var element = startSubmission(createInstruction("element", "south"), "", 100, "second");
+    var last = startSubmission(createInstruction("last", "north"), "third", 3_000);
+    List.of(second, third, element).forEach(this::assertPredecessorMissing);
+    assertTrue(fixture.getNowMillis() - issuedAtMillis < 200);
+
+    cluster.requireAccepted(createInstruction("first", "north"));
+    awaitIndex(startSubmission(createInstruction("second", "north"), "first", 100));
+    assertTrue(
+        awaitIndex(startSubmission(createInstruction("third", "north"), "second", 100))
+            < awaitIndex(last));
   }
 
   @Test
-  void keepsAChainInOrderAcrossARequestThatWasIssuedLater() {
-    cluster.runForMillis(1);
-    awaitIndex(startSubmission(cluster.createRequest("between", 1_000, "south"), "first", 100));
-    awaitIndex(startSubmission(createInstruction("last", "north"), "between", 100));
+  void refusesACycleAndTheBatchBehindAMissingElement() {
+    List.of(
+            startSubmission(createInstruction("outer", "south"), "second", 3_000),
+            startSubmission(createInstruction("second", "north"), "", 100, "first"),
+            startSubmission(createInstruction("first", "north"), "outer", 100),
+            startSubmission(createInstruction("element", "north"), "", 100, "lost"))
+        .forEach(this::assertPredecessorMissing);
+  }
 
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
+  @ParameterizedTest(name = "changesLeader={0}")
+  @ValueSource(booleans = {false, true})
+  void delayedCopyOfARefusedAttemptGetsNoEntry(boolean changesLeader) {
+    SimulatedEnvironment api = cluster.simulation.startNode(NodeId.of(NodeRole.API, 1));
+    var replies = new ArrayList<DispatchReply>();
+    api.registerHandler(
+        DispatchAnswer.class,
+        Set.of(NodeRole.DISPATCH),
+        (_, answer) -> replies.add(answer.reply()));
+    var copy =
+        new DispatchCall(
+            1,
+            cluster.awaitLeader().journal().getStatus().term(),
+            "",
+            new DispatchRequest.Submit(
+                "operator:test", createInstruction("second", "north"), Optional.of("first")));
+    api.send(cluster.awaitLeader().environment().getNodeId(), copy);
+    cluster.runForMillis(200);
+    assertInstanceOf(DispatchReply.Refused.class, replies.getFirst());
+    cluster.requireAccepted(createInstruction("first", "north"));
+    if (changesLeader) {
+      cluster.restartReplica(cluster.awaitLeader());
+    }
+
+    api.send(cluster.awaitLeader().environment().getNodeId(), copy);
+    cluster.runForMillis(200);
+    assertTrue(
+        cluster.listEvents().stream()
+            .noneMatch(
+                status ->
+                    status.event() instanceof DispatchEvent.Decision decision
+                        && decision.instructionId().equals("second")));
   }
 
   @Test
-  void keepsAChainInOrderAcrossARequestThatWasIssuedEarlier() {
-    cluster.runForMillis(1);
-    InstructionRequest first = cluster.createRequest("first", 1_000, "north");
-    InstructionRequest last = cluster.createRequest("last", 1_000, "north");
-    awaitIndex(startSubmission(createInstruction("between", "south"), "first", 100));
-    awaitIndex(startSubmission(last, "between", 100));
-
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, first);
+  void reportsNoRefusalOfAnAttemptThatAnotherLeaderHasReceived() {
+    var outcome = startSubmission(createInstruction("second", "north"), "first", 500);
+    cluster.awaitLeader().environment().crash();
+    assertInstanceOf(DispatchReply.Pending.class, cluster.awaitResult(outcome));
   }
 
   @Test
-  void acceptsAnOvertakenRequestWhoseSuccessorsWereIssuedEarlierOrForOtherRegions() {
-    cluster.runForMillis(1);
-    InstructionRequest unrelated = cluster.createRequest("unrelated", 1_000, "north");
-    InstructionRequest first = cluster.createRequest("first", 1_000, "north");
-    InstructionRequest last = cluster.createRequest("last", 1_000, "south");
-    awaitIndex(startSubmission(createInstruction("between", "north"), "first", 100));
-    awaitIndex(startSubmission(last, "between", 100));
-
-    cluster.requireAccepted(unrelated);
-    cluster.requireAccepted(first);
-  }
-
-  @Test
-  void keepsAChainInOrderWhoseFirstTwoRequestsAreMissingBeforeOneThatWasIssuedEarlier() {
-    cluster.runForMillis(1);
-    InstructionRequest first = cluster.createRequest("first", 1_000, "north");
-    InstructionRequest last = cluster.createRequest("last", 1_000, "north");
-    awaitIndex(startSubmission(createInstruction("between", "south"), "second", 100));
-    awaitIndex(startSubmission(last, "between", 100));
-    DispatchReply.Outcome outcome = cluster.submitRequest(first);
-
-    KnownIssue.expectFailure(
-        "nothing that has arrived names the first of two missing requests",
-        () -> assertInstanceOf(DispatchReply.Refused.class, outcome));
-  }
-
-  @Test
-  void overtakeOfARequestThatWasIssuedInTheFutureExpires() {
-    var future =
-        InstructionRequest.createConstant(
-            "future", issuedAtMillis + 3_600_000, List.of("north"), 0, 1_000, 60);
-    assertInstanceOf(
-        DispatchReply.Refused.class, cluster.awaitResult(startSubmission(future, "lost", 100)));
-    cluster.runForMillis(10_000);
-    InstructionRequest unrelated = cluster.createRequest("unrelated", 1_000, "north");
-    awaitIndex(startSubmission(cluster.createRequest("next", 1_000, "north"), "future", 100));
-
-    cluster.requireAccepted(unrelated);
+  void refusesTheTargetOfACancellationThatWasDecidedWithoutIt() {
+    var cancellation = new CancellationRequest("c", issuedAtMillis, "target");
+    var _ = cluster.awaitResult(startSubmission(cancellation, "target", 100));
+    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("target", "north"));
   }
 
   @Test
@@ -135,15 +143,6 @@ class SubmissionOrderTest {
     var slow = startSubmission(createInstruction("slow", "north"), "", 100);
     assertTrue(awaitIndex(slow) < awaitIndex(held));
     assertTrue(awaitIndex(held) < awaitIndex(cancellation));
-  }
-
-  @Test
-  void keepsABatchInOrderInsideACycle() {
-    var outer = startSubmission(createInstruction("outer", "south"), "second", 100);
-    var second = startSubmission(createInstruction("second", "north"), "", 100, "first");
-    var first = startSubmission(createInstruction("first", "north"), "outer", 100);
-    awaitIndex(outer);
-    assertTrue(awaitIndex(first) < awaitIndex(second));
   }
 
   @Test
@@ -188,12 +187,13 @@ class SubmissionOrderTest {
 
   @Test
   void acceptsACeaseThatNothingStoppedWaitingFor() {
-    awaitIndex(startSubmission(createInstruction("b", "north"), "lost", 100));
+    awaitIndex(startSubmission(createCease("b"), "lost", 100));
     String detail =
         fixture
             .requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("other", "north"))
             .detail();
     assertTrue(detail.contains("of the same issued_at"), detail);
+    awaitIndex(startSubmission(createInstruction("next", "north"), "b", 100));
     cluster.requireAccepted(createCease("stop"));
     fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createCease("lost"));
   }
@@ -232,7 +232,8 @@ class SubmissionOrderTest {
               createInstruction(ids.get(i), "south"),
               Optional.of("lost"),
               3_000,
-              ids.subList(i - i % 200, i)),
+              ids.subList(i - i % 200, i),
+              Optional.empty()),
           _ -> {});
     }
     sentIdCount.set(0);
@@ -251,88 +252,7 @@ class SubmissionOrderTest {
   }
 
   @Test
-  void keepsAChainInOrderAcrossAnOldResubmissionBeforeItsHeadArrives() {
-    assertTrue(isChainOrderedAcrossResubmission(60_000));
-  }
-
-  @Test
-  void keepsAChainInOrderAcrossARecentResubmissionBeforeItsHeadArrives() {
-    assertTrue(isChainOrderedAcrossResubmission(1_000));
-  }
-
-  @Test
-  void refusesThePredecessorOfAResubmissionAfterItsSuccessor() {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 100));
-    awaitIndex(startSubmission(createInstruction("last", "north"), "decided", 100));
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
-  }
-
-  @Test
-  void keepsAChainInOrderWhoseLastRequestArrivesBeforeAResubmission() {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    var last = startSubmission(createInstruction("last", "north"), "decided", 3_000);
-    var first = startSubmission(createInstruction("first", "north"), "", 100);
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
-    boolean isReordered =
-        cluster.awaitResult(first) instanceof DispatchReply.Accepted accepted
-            && accepted.index() > awaitIndex(last);
-
-    assertFalse(isReordered);
-  }
-
-  @Test
-  void refusesThePredecessorOfAResubmissionThatArrivesAfterItsSuccessors() {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    awaitIndex(startSubmission(createInstruction("next", "south"), "decided", 100));
-    awaitIndex(startSubmission(createInstruction("last", "north"), "next", 100));
-    cluster.runForMillis(500);
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 100));
-    cluster.awaitLeader().environment().crash();
-
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
-  }
-
-  @Test
-  void keepsAChainInOrderThatArrivesInReverseAcrossTwoResubmissions() {
-    cluster.requireAccepted(createInstruction("b1", "south"));
-    cluster.requireAccepted(createInstruction("b2", "south"));
-    awaitIndex(startSubmission(createInstruction("last", "north"), "b2", 100));
-    awaitIndex(startSubmission(createInstruction("b2", "south"), "b1", 100));
-    awaitIndex(startSubmission(createInstruction("b1", "south"), "first", 100));
-
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createCease("first"));
-  }
-
-  @Test
-  void keepsAChainInOrderWhoseResubmissionsArriveFirstAndInReverse() {
-    cluster.requireAccepted(createInstruction("b1", "south"));
-    cluster.requireAccepted(createInstruction("b2", "south"));
-    awaitIndex(startSubmission(createInstruction("b2", "south"), "b1", 3_000));
-    awaitIndex(startSubmission(createInstruction("b1", "south"), "first", 3_000));
-    awaitIndex(startSubmission(createInstruction("last", "north"), "b2", 3_000));
-
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, createInstruction("first", "north"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void heldRequestWaitsForAResubmissionWindowThatOpenedAfterItsArrival(int copyCount) {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    var copies =
-        IntStream.range(0, copyCount)
-            .mapToObj(_ -> startSubmission(createInstruction("first", "north"), "head", 3_000))
-            .toList();
-    awaitIndex(startSubmission(createInstruction("last", "north"), "decided", 3_000));
-    awaitIndex(startSubmission(createInstruction("head", "south"), "", 100));
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
-
-    copies.forEach(
-        copy -> assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(copy)));
-  }
-
-  @Test
-  void heldChainDoesNotWaitForTheWindowOfItsOwnHead() {
+  void releasesAChainThatArrivesInReverseAtOnce() {
     cluster.requireAccepted(createInstruction("i0", "north"));
     long startMillis = fixture.getNowMillis();
     var last = startSubmission(createInstruction("i3", "north"), "i2", 3_000);
@@ -342,53 +262,6 @@ class SubmissionOrderTest {
 
     awaitIndex(last);
     assertTrue(fixture.getNowMillis() - startMillis < 100);
-  }
-
-  @Test
-  void heldChainDoesNotWaitForSuccessiveWindows() {
-    cluster.requireAccepted(createInstruction("other0", "north"));
-    var chain =
-        IntStream.rangeClosed(1, 10)
-            .mapToObj(
-                i -> startSubmission(createInstruction("i" + i, "north"), "i" + (i - 1), 3_000))
-            .toList();
-    for (int i = 1; i <= 5; i++) {
-      awaitIndex(startSubmission(createInstruction("other" + i, "north"), "other" + (i - 1), 100));
-      var _ = startSubmission(createInstruction("i0", "south"), "", 100);
-      cluster.runForMillis(30);
-    }
-
-    assertTrue(chain.getLast().isDone());
-    awaitIndex(chain.getLast());
-  }
-
-  @Test
-  void keepsAChainInOrderWhoseResubmissionArrivesLastAndLate() {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    long lastIndex =
-        awaitIndex(startSubmission(createInstruction("last", "north"), "decided", 3_000));
-    var first = startSubmission(createInstruction("first", "north"), "", 100);
-    cluster.runForMillis(200);
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "first", 3_000));
-    boolean isReordered =
-        cluster.awaitResult(first) instanceof DispatchReply.Accepted accepted
-            && accepted.index() > lastIndex;
-
-    KnownIssue.expectFailure(
-        "a request that arrives over 100 ms before a resubmission overtakes that one's predecessor",
-        () -> assertFalse(isReordered));
-  }
-
-  @Test
-  void acceptsAnUnrelatedRequestOnceNoResubmissionHasArrived() {
-    cluster.requireAccepted(createInstruction("decided", "north"));
-    long startMillis = fixture.getNowMillis();
-    var _ = startSubmission(createInstruction("next", "north"), "decided", 3_000);
-    var unrelated = startSubmission(createInstruction("unrelated", "north"), "", 3_000);
-    var successor = startSubmission(createInstruction("successor", "north"), "unrelated", 0);
-
-    assertTrue(awaitIndex(unrelated) < awaitIndex(successor));
-    assertTrue(fixture.getNowMillis() - startMillis < 150);
   }
 
   @Test
@@ -416,21 +289,8 @@ class SubmissionOrderTest {
   }
 
   @Test
-  void resubmissionInABatchDoesNotHoldACease() {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    cluster.runForMillis(60_000);
-    InstructionRequest slow = cluster.createRequest("slow", 1_000, "north");
-    awaitIndex(startSubmission(createInstruction("decided", "south"), "slow", 3_000));
-    awaitIndex(
-        startSubmission(
-            fixture.createCease("stop", slow.issuedAtMillis(), "north"), "", 100, "decided"));
-    assertTrue(fixture.getNowMillis() - slow.issuedAtMillis() < 500);
-    fixture.requireRefused(RefusalReason.OUT_OF_ORDER, slow);
-  }
-
-  @Test
   void ceasePassesTheQueuedInstructionsThatItFollows() {
-    var first = startSubmission(createInstruction("first", "north"), "lost", 50);
+    var first = startBehindBacklog(createInstruction("first", "north"));
     var second = startSubmission(createInstruction("second", "north"), "first", 3_000);
     var stop = submitBehindBacklog(createCease("stop"), "second");
     assertTrue(stop.isDone());
@@ -442,30 +302,16 @@ class SubmissionOrderTest {
   @Test
   void ceaseDoesNotPassAPredecessorThatWasIssuedLater() {
     cluster.runForMillis(5);
-    var first = startSubmission(cluster.createRequest("first", 1_000, "north"), "lost", 50);
+    var first = startBehindBacklog(cluster.createRequest("first", 1_000, "north"));
     var _ = startSubmission(createInstruction("second", "south"), "first", 3_000);
     var stop = submitBehindBacklog(createCease("stop"), "second");
     awaitIndex(first);
     assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(stop));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"first", "between"})
-  void refusesAnOvertakenSuccessorOfACeaseThatPassedTheQueue(String awaitedId) {
-    var last = startSubmission(createInstruction("last", "north"), awaitedId, 50);
-    awaitIndex(submitBehindBacklog(fixture.createCease("stop", issuedAtMillis, "south"), ""));
-    awaitIndex(last);
-    var first = startSubmission(createInstruction("first", "north"), "stop", 100);
-
-    assertEquals(
-        RefusalReason.OUT_OF_ORDER,
-        assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(first)).reason());
-    awaitIndex(startSubmission(createInstruction("next", "south"), "stop", 100));
-  }
-
   @Test
   void futureCeaseDoesNotPassAnImmediateOne() {
-    var _ = startSubmission(createInstruction("first", "north"), "lost", 50);
+    var _ = startBehindBacklog(createInstruction("first", "north"));
     var stop = startSubmission(createCease("stop"), "", 100, "first");
     var future =
         submitBehindBacklog(
@@ -483,7 +329,7 @@ class SubmissionOrderTest {
             leader.journal().append(filler.getType(), filler.getHeaderPeriod(), filler.encode());
           }
         };
-    var passed = startSubmission(createInstruction("passed", "north"), "lost", 10);
+    var passed = startBehindBacklog(createInstruction("passed", "north"), 10);
     overload.run();
     var outcome = new CompletableFuture<DispatchReply.Outcome>();
     cluster.client.submitInstruction(
@@ -556,6 +402,22 @@ class SubmissionOrderTest {
     assertTrue(times.getMax() - times.getMin() >= 5, times::toString);
   }
 
+  private CompletableFuture<DispatchReply.Outcome> startBehindBacklog(OperatorRequest request) {
+    return startBehindBacklog(request, 50);
+  }
+
+  /** The request becomes ready after {@code delayMillis}, when the journal is overloaded. */
+  private CompletableFuture<DispatchReply.Outcome> startBehindBacklog(
+      OperatorRequest request, int delayMillis) {
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    cluster.client.submitInstruction(
+        new DispatchRequest.Submit("operator:test", request, Optional.of("lost"), delayMillis)
+            .withSequence(Optional.of(new ClientSequence("other", 0))),
+        outcome::complete);
+    cluster.runForMillis(5);
+    return outcome;
+  }
+
   /** Overloads the journal for 60 ms before the submission, and for 400 ms after it. */
   private CompletableFuture<DispatchReply.Outcome> submitBehindBacklog(
       OperatorRequest request, String afterId) {
@@ -586,24 +448,21 @@ class SubmissionOrderTest {
             request,
             Optional.of(afterId).filter(id -> !id.isEmpty()),
             timeoutMillis,
-            List.of(precedingIds)),
+            List.of(precedingIds),
+            Optional.empty()),
         outcome::complete);
     cluster.runForMillis(5);
     return outcome;
   }
 
+  private void assertPredecessorMissing(CompletableFuture<DispatchReply.Outcome> future) {
+    var refused = assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(future));
+    assertEquals(RefusalReason.PREDECESSOR_MISSING, refused.reason());
+    assertEquals(0, refused.index());
+  }
+
   private long awaitIndex(CompletableFuture<DispatchReply.Outcome> future) {
     DispatchReply.Outcome outcome = cluster.awaitResult(future);
     return assertInstanceOf(DispatchReply.Accepted.class, outcome, outcome::toString).index();
-  }
-
-  private boolean isChainOrderedAcrossResubmission(long ageMillis) {
-    cluster.requireAccepted(createInstruction("decided", "south"));
-    cluster.runForMillis(ageMillis);
-    InstructionRequest firstRequest = cluster.createRequest("first", 1_000, "north");
-    InstructionRequest lastRequest = cluster.createRequest("last", 2_000, "north");
-    var _ = startSubmission(createInstruction("decided", "south"), "first", 3_000);
-    var last = startSubmission(lastRequest, "decided", 3_000);
-    return awaitIndex(startSubmission(firstRequest, "", 100)) < awaitIndex(last);
   }
 }

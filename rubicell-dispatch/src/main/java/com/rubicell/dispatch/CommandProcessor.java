@@ -100,7 +100,8 @@ final class CommandProcessor {
   }
 
   /**
-   * {@code precondition} is evaluated at the command's turn, and has answered it if it is false.
+   * {@code precondition} is evaluated just before the command runs, and has answered it if it is
+   * false.
    */
   void addCommand(
       NodeId source,

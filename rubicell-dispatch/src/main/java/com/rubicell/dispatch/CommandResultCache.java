@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.protocol.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -8,7 +9,8 @@ import java.util.Optional;
 
 /**
  * Identifies the commands that one leadership has answered. Running a delayed duplicate of one
- * could undo a later command.
+ * could undo a later command. Likewise, a duplicate of a submission that was refused without an
+ * entry must not get one.
  */
 final class CommandResultCache {
   static final int MAX_RESULT_COUNT = 1024;
@@ -26,6 +28,11 @@ final class CommandResultCache {
     IdRange(CallId callId) {
       this(callId.source(), callId.requestId() >> 32);
     }
+  }
+
+  static boolean isCacheable(DispatchRequest request) {
+    return request instanceof DispatchRequest.Command
+        || (request instanceof DispatchRequest.Submit submission && submission.needsPredecessors());
   }
 
   void addResult(CallId callId, DispatchReply result) {

@@ -3,12 +3,11 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Ranks queued submissions so that identities take turns in a stable sort by rank. None passes one
+ * Ranks queued submissions so that identities alternate in a stable sort by rank. None passes one
  * that it follows, or one with which it shares a region, because that would then be out of order.
  */
 final class FairSubmissionOrder {
@@ -18,17 +17,11 @@ final class FairSubmissionOrder {
   private int wholeFleetRank;
   private int anyRegionRank;
 
-  /**
-   * Returns the rank of the next submission in the queue.
-   *
-   * @param followedIds the ids that it follows, other than those of its batch
-   */
-  int assignRank(Submit submission, Collection<String> followedIds) {
+  /** Returns the rank of the next submission in the queue. */
+  int assignRank(Submit submission) {
     String id = submission.instruction().instructionId();
     int rank = Math.max(rankByCaller.getOrDefault(submission.caller(), 0) + 1, getRank(id));
-    for (String followedId : followedIds) {
-      rank = Math.max(rank, getRank(followedId));
-    }
+    rank = Math.max(rank, submission.afterId().map(this::getRank).orElse(0));
     rank =
         switch (submission.instruction()) {
           case CancellationRequest request -> Math.max(rank, getRank(request.targetId()));

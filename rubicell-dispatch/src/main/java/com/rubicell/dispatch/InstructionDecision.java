@@ -143,19 +143,14 @@ final class InstructionDecision {
     if (!request.isCease()
         && schedule
             .getIssueOrder()
-            .isPassedInBatch(request.instructionId(), request.issuedAtMillis())) {
+            .getPassedRequests()
+            .isPassed(request.instructionId(), request.issuedAtMillis())) {
       return createRefusal(
           RefusalReason.OUT_OF_ORDER,
-          "a cease or cancellation that follows this instruction in its batch was decided without it");
+          "a cease or cancellation that follows this instruction was decided without it");
     }
     int[] lateIndexes =
-        schedule
-            .getIssueOrder()
-            .findOutOfOrderRegions(
-                submission,
-                regionIndexes,
-                this::isOrderedBy,
-                id -> context.appended().findIndex(id) > 0);
+        Arrays.stream(regionIndexes).filter(index -> findViolation(index).isPresent()).toArray();
     if (lateIndexes.length == 0) {
       return decideSpan(request, regionIndexes, lateIndexes);
     }
@@ -168,6 +163,10 @@ final class InstructionDecision {
             .filter(index -> Arrays.binarySearch(lateIndexes, index) < 0)
             .toArray(),
         lateIndexes);
+  }
+
+  private Optional<String> findViolation(int regionIndex) {
+    return schedule.getIssueOrder().findViolation(submission, regionIndex, this::isOrderedBy);
   }
 
   /**
@@ -254,7 +253,7 @@ final class InstructionDecision {
         isLate ? request.totalWatts() : new long[0],
         skippedIndexes,
         atRisk,
-        Optional.empty(),
+        submission.clientSequence(),
         /* isPlaceholder= */ false);
   }
 
@@ -363,7 +362,7 @@ final class InstructionDecision {
         targetIndex,
         stops,
         atRisk,
-        Optional.empty());
+        submission.clientSequence());
   }
 
   /**
@@ -402,17 +401,14 @@ final class InstructionDecision {
             .skip(1)
             .mapToObj(this::getRegionId)
             .collect(Collectors.joining(", "));
-    long latestIssueMillis = schedule.getIssueOrder().getLatestIssueMillis(regionIndexes[0]);
     int omittedCount = regionIndexes.length - Refusal.MAX_LISTED_REGION_COUNT;
     return createRefusal(
         RefusalReason.OUT_OF_ORDER,
         "region "
             + getRegionId(regionIndexes[0])
-            + (latestIssueMillis > submission.instruction().issuedAtMillis()
-                ? " has accepted an instruction issued later, at "
-                    + Instant.ofEpochMilli(latestIssueMillis)
-                : " has accepted an instruction of the same issued_at, which stopped waiting for this one or for one that may follow it")
-            + (otherIds.isEmpty() ? "" : "; so have: " + otherIds)
+            + " has accepted "
+            + findViolation(regionIndexes[0]).orElseThrow()
+            + (otherIds.isEmpty() ? "" : "; it is also out of order in: " + otherIds)
             + (omittedCount > 0 ? " and " + omittedCount + " more" : ""));
   }
 

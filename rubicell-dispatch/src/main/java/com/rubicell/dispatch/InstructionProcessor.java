@@ -10,6 +10,7 @@ import com.rubicell.dispatch.request.DispatchEvent.InstructionRefused;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.schedule.PassedRequests;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.Splitter;
@@ -28,7 +29,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -91,6 +91,15 @@ public final class InstructionProcessor {
     return appended.findIndex(instructionId) > 0;
   }
 
+  boolean isPassed(Submit submission) {
+    OperatorRequest request = submission.instruction();
+    return getPassedRequests().isPassed(request.instructionId(), request.issuedAtMillis());
+  }
+
+  private PassedRequests getPassedRequests() {
+    return appended.getSchedule().getIssueOrder().getPassedRequests();
+  }
+
   /** As {@link #hasEntry}, but cached, so it may still be true just after an outcome expires. */
   boolean isPredecessorDecided(String instructionId) {
     if (isDecidedByPredecessorId.isEmpty()) {
@@ -100,12 +109,12 @@ public final class InstructionProcessor {
   }
 
   /**
-   * Decides a submission unless its id is decided, and answers it. {@code predecessorIds} may add
-   * ids to those that it names.
+   * Decides a submission unless its id is decided, and answers it. {@code passedIds} are the
+   * undecided requests that precede a stop, and must not run after it.
    */
   Cost processSubmission(
       Submit submission,
-      Set<String> predecessorIds,
+      Set<String> passedIds,
       long timeMillis,
       Consumer<DispatchReply> responder) {
     OperatorRequest request = submission.instruction();
@@ -124,7 +133,7 @@ public final class InstructionProcessor {
       }
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
       DispatchEntry entry = decision.createEntry();
-      index = appendDecision(submission, predecessorIds, entry, timeMillis);
+      index = appendDecision(submission, passedIds, entry, timeMillis);
       isDecidedByPredecessorId.replace(instructionId, true);
       long setpointCount =
           entry
@@ -173,14 +182,11 @@ public final class InstructionProcessor {
   }
 
   private long appendDecision(
-      Submit submission, Set<String> predecessorIds, DispatchEntry entry, long timeMillis) {
+      Submit submission, Set<String> passedIds, DispatchEntry entry, long timeMillis) {
     Instruction instruction = entry.findInstruction().orElse(null);
     int[] regionIndexes = instruction == null ? new int[0] : instruction.getRegionIndexes();
     context.market().prepareDecision(entry, timeMillis);
-    journalOvertakes(submission, predecessorIds, regionIndexes, timeMillis);
-    if (submission.isStop()) {
-      journalPassedElements(submission, timeMillis);
-    }
+    journalOvertakes(submission, passedIds, regionIndexes, timeMillis);
     long index =
         appended.appendDecision(submission.instruction().instructionId(), entry, timeMillis);
     if (instruction != null) {
@@ -192,45 +198,29 @@ public final class InstructionProcessor {
     return index;
   }
 
-  /**
-   * Journals the overtakes of a decided submission that turns out to follow {@code undecidedIds}.
-   */
-  void journalLateOvertakes(Submit submission, Set<String> undecidedIds, long timeMillis) {
-    long index = appended.findIndex(submission.instruction().instructionId());
-    journalOvertakes(submission, undecidedIds, appended.listRegionIndexes(index), timeMillis);
-  }
-
-  /** A stop does not wait for the missing elements of its batch, which must then never run. */
-  private void journalPassedElements(Submit stop, long timeMillis) {
-    for (String id : stop.precedingIds()) {
-      if (!isPredecessorDecided(id)
-          && !appended.getSchedule().getIssueOrder().isPassedInBatch(id, timeMillis)) {
-        appended.appendOvertake(
-            Overtake.createForPassedElement(id, timeMillis + MAX_CLOCK_LEAD_MILLIS), timeMillis);
-      }
-    }
-  }
-
-  /** Journals each predecessor that has no entry yet, or was itself decided ahead of one. */
   private void journalOvertakes(
-      Submit submission, Set<String> predecessorIds, int[] regionIndexes, long timeMillis) {
-    OperatorRequest request = submission.instruction();
-    // Overtakes expire in journal order, so a refused issue time must not delay that.
+      Submit stop, Set<String> passedIds, int[] regionIndexes, long timeMillis) {
+    if (passedIds.isEmpty()) {
+      return;
+    }
+    OperatorRequest request = stop.instruction();
+    long maxIssuedAtMillis = timeMillis + MAX_CLOCK_LEAD_MILLIS;
+    // An overtake is kept until its issue time expires, so a refused time must not delay that.
     long issuedAtMillis =
-        regionIndexes.length > 0 || InstructionDecision.isTimelyStop(submission, log)
+        regionIndexes.length > 0 || InstructionDecision.isTimelyStop(stop, log)
             ? request.issuedAtMillis()
-            : Math.min(request.issuedAtMillis(), timeMillis + MAX_CLOCK_LEAD_MILLIS);
-    SequencedSet<String> ids = submission.collectPredecessorIds();
-    ids.addAll(predecessorIds);
-    for (String id : ids.reversed()) {
-      boolean hasOvertake = appended.getSchedule().getIssueOrder().hasOvertake(id, issuedAtMillis);
-      if (hasOvertake || !isPredecessorDecided(id)) {
+            : Math.min(request.issuedAtMillis(), maxIssuedAtMillis);
+    PassedRequests passed = getPassedRequests();
+    boolean areRegionsJournaled = regionIndexes.length == 0;
+    for (String id : passedIds) {
+      // A batch orders its elements whatever their issue times are.
+      if (stop.precedingIds().contains(id) && !passed.isPassed(id, timeMillis)) {
+        appended.appendOvertake(Overtake.createForPassedElement(id, maxIssuedAtMillis), timeMillis);
+      }
+      if (!areRegionsJournaled || !passed.isPassed(id, issuedAtMillis)) {
         appended.appendOvertake(
             new Overtake(request.instructionId(), id, issuedAtMillis, regionIndexes), timeMillis);
-      }
-      // The overtakes of an element of the batch cover the elements before it.
-      if (hasOvertake && submission.precedingIds().contains(id)) {
-        return;
+        areRegionsJournaled = true;
       }
     }
   }

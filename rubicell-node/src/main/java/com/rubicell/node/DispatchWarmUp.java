@@ -17,6 +17,7 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.node.memory.MemoryCluster;
@@ -207,7 +208,8 @@ final class DispatchWarmUp implements BatterySink {
     Optional<String> previousId =
         number == 0 ? Optional.empty() : Optional.of("instruction-" + (number - 1));
     client.submitInstruction(
-        new DispatchRequest.Submit(CALLER, request, previousId),
+        new DispatchRequest.Submit(CALLER, request, previousId)
+            .withSequence(Optional.of(new ClientSequence("warm-up", number))),
         outcome -> acceptedCount += outcome instanceof DispatchReply.Accepted ? 1 : 0);
   }
 

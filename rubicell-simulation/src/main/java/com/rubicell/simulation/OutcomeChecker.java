@@ -4,6 +4,7 @@ import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +31,14 @@ final class OutcomeChecker {
   private record Decision(
       EntryHeader header, Digest requestDigest, @Nullable RefusalReason reason) {}
 
+  private record SequenceScope(int regionIndex, long issuedAtMillis, String clientId) {}
+
   private final Map<Digest, OperatorRequest> requestByDigest = new HashMap<>();
   private final Map<String, Decision> decisionById = new HashMap<>();
   private final Set<Digest> unforwardedDigests = new HashSet<>();
   private final Map<Integer, Long> lastIssuedMillisByRegion = new HashMap<>();
+  private final Map<Digest, ClientSequence> sequenceByDigest = new HashMap<>();
+  private final Map<SequenceScope, Long> lastSequenceByScope = new HashMap<>();
   private boolean hasRestoreCease;
 
   OutcomeChecker(CommittedJournals journals) {
@@ -64,8 +70,9 @@ final class OutcomeChecker {
         });
   }
 
-  void recordRequest(OperatorRequest request) {
+  void recordRequest(OperatorRequest request, Optional<ClientSequence> sequence) {
     requestByDigest.put(request.computeDigest(), request);
+    sequence.ifPresent(present -> sequenceByDigest.put(request.computeDigest(), present));
   }
 
   void checkAcceptance(OperatorRequest request, Accepted accepted) {
@@ -136,6 +143,9 @@ final class OutcomeChecker {
                   + header.index()
                   + " follows one that was issued later for region "
                   + region.regionIndex());
+      if (hasSpanRule) {
+        checkSequence(instruction, region.regionIndex());
+      }
     }
     Check.P1_OUTCOME.require(
         request instanceof InstructionRequest requested
@@ -151,6 +161,19 @@ final class OutcomeChecker {
                 + Arrays.toString(totalWatts)
                 + ", which differs from "
                 + request);
+  }
+
+  private void checkSequence(Instruction instruction, int regionIndex) {
+    ClientSequence sequence = sequenceByDigest.get(instruction.requestDigest());
+    if (sequence != null) {
+      Long previous =
+          lastSequenceByScope.put(
+              new SequenceScope(regionIndex, instruction.issuedAtMillis(), sequence.clientId()),
+              sequence.sequence());
+      Check.P1_ORDER.require(
+          previous == null || previous <= sequence.sequence(),
+          () -> sequence + " follows sequence " + previous + " in region " + regionIndex);
+    }
   }
 
   private static boolean hasRequestedProfile(

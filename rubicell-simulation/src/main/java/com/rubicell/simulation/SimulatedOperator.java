@@ -7,11 +7,15 @@ import com.rubicell.dispatch.request.DispatchReply.Pending;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
+import com.rubicell.model.dispatch.RefusalReason;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +39,11 @@ final class SimulatedOperator {
   /** How often an instruction repeats one level for longer than a lease, as continuations need. */
   private final double steadyLevelProbability;
 
+  /** Coarse issue times are often equal, so that only sequences order them. */
+  private final int issueResolutionMillis;
+
+  private final Map<OperatorRequest, Optional<ClientSequence>> sequenceByRequest = new HashMap<>();
+
   private long lastBookingEndMillis;
   private int instructionCount;
 
@@ -45,6 +54,7 @@ final class SimulatedOperator {
     this.cluster = cluster;
     statedStartProbability = context.drawElement(List.of(0.15, 0.15, 0.8));
     steadyLevelProbability = context.drawElement(List.of(0.0, 0.0, 0.0, 0.7));
+    issueResolutionMillis = context.drawElement(List.of(1, 1, 1000));
     this.checker = new OutcomeChecker(cluster.journals);
   }
 
@@ -59,7 +69,7 @@ final class SimulatedOperator {
       OperatorRequest earlier = context.drawElement(decidedRequests);
       request = context.drawBoolean(0.7) ? earlier : generateRequest(earlier.instructionId());
     }
-    new Submission(request, _ -> {}).start();
+    new Submission(request, /* usesBothApiNodes= */ false, _ -> {}).start();
   }
 
   /** Submits constant power for every region through both api nodes, and reports its acceptance. */
@@ -72,9 +82,7 @@ final class SimulatedOperator {
             1,
             watts,
             300);
-    var submission = new Submission(request, acceptanceListener);
-    submission.usesBothApiNodes = true;
-    submission.start();
+    new Submission(request, /* usesBothApiNodes= */ true, acceptanceListener).start();
   }
 
   /** While set, each new instruction goes to both api nodes and must be decided within 500 ms. */
@@ -122,7 +130,7 @@ final class SimulatedOperator {
     }
     return new InstructionRequest(
         instructionId,
-        nowMillis + drawClockErrorMillis(),
+        nowMillis - nowMillis % issueResolutionMillis + drawClockErrorMillis(),
         regionIds,
         random.nextLong(-1_000_000_000L, 10_000_000_000L),
         drawStart(nowMillis, offsetsMillis[offsetsMillis.length - 1]),
@@ -153,10 +161,20 @@ final class SimulatedOperator {
     return Optional.of(startMillis);
   }
 
+  /** Without a sequence, a request whose predecessor is missing gets no final outcome. */
+  private Optional<ClientSequence> drawSequence(boolean needsOutcome) {
+    return needsOutcome || context.drawBoolean(0.8)
+        ? Optional.of(
+            new ClientSequence(
+                context.drawElement(List.of("a", "a", "a", "b")), sequenceByRequest.size()))
+        : Optional.empty();
+  }
+
   private final class Submission {
     private final OperatorRequest request;
     private final Consumer<Accepted> acceptanceListener;
-    private final Optional<String> afterId;
+    private Optional<String> afterId;
+    private final Optional<ClientSequence> sequence;
 
     /** A restore may lose the outcome of a request from an earlier epoch. */
     private final int epoch = context.settings().epoch();
@@ -165,17 +183,22 @@ final class SimulatedOperator {
     private int attemptCount;
 
     private boolean decided;
-    private boolean usesBothApiNodes;
+    private final boolean usesBothApiNodes;
 
-    Submission(OperatorRequest request, Consumer<Accepted> acceptanceListener) {
+    Submission(
+        OperatorRequest request, boolean usesBothApiNodes, Consumer<Accepted> acceptanceListener) {
+      this.usesBothApiNodes = usesBothApiNodes;
       this.request = request;
       this.acceptanceListener = acceptanceListener;
       this.afterId =
           context.drawBoolean(0.5) ? Optional.of("i" + (instructionCount - 2)) : Optional.empty();
+      sequence =
+          sequenceByRequest.computeIfAbsent(
+              request, _ -> drawSequence(usesBothApiNodes || checksLatency));
     }
 
     void start() {
-      checker.recordRequest(request);
+      checker.recordRequest(request, sequence);
 
       unresolvedSubmissions.add(this);
       if (checksLatency) {
@@ -196,7 +219,9 @@ final class SimulatedOperator {
       if (!unresolvedSubmissions.contains(this)) {
         return;
       }
-      var message = new DispatchRequest.Submit("operator:simulation", request, afterId);
+      var message =
+          new DispatchRequest.Submit("operator:simulation", request, afterId)
+              .withSequence(sequence);
       for (ClientNode api :
           usesBothApiNodes || checksLatency || context.drawBoolean(0.5)
               ? cluster.apis
@@ -227,6 +252,9 @@ final class SimulatedOperator {
             if (!decidedRequests.contains(request)) {
               checker.recordUnforwardedRequest(request);
             }
+          } else if (refused.reason() == RefusalReason.PREDECESSOR_MISSING) {
+            // Another attempt may be pending, and the predecessor may never get an outcome.
+            afterId = Optional.empty();
           }
         }
         case Pending _ -> context.statistics().incrementCount("outcomes: pending");

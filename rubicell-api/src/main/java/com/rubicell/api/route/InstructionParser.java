@@ -3,6 +3,7 @@ package com.rubicell.api.route;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
@@ -23,7 +24,7 @@ final class InstructionParser {
       Stream.of(
               List.of("instruction_id", "issued_at"),
               INSTRUCTION_FIELDS,
-              List.of("cancel", "after", "after_timeout_ms"))
+              List.of("cancel", "after", "after_timeout_ms", "client_id", "sequence"))
           .flatMap(List::stream)
           .toList();
   private static final List<String> ARRAY_FIELDS = List.of("regions", "profile");
@@ -45,7 +46,20 @@ final class InstructionParser {
             ? fields.getInteger(
                 "after_timeout_ms", 0, DispatchRequest.Submit.MAX_AFTER_TIMEOUT_MILLIS)
             : DispatchRequest.Submit.DEFAULT_AFTER_TIMEOUT_MILLIS;
-    return new DispatchRequest.Submit(caller, request, afterId, (int) afterTimeoutMillis);
+    return new DispatchRequest.Submit(caller, request, afterId, (int) afterTimeoutMillis)
+        .withSequence(parseSequence(fields));
+  }
+
+  private static Optional<ClientSequence> parseSequence(JsonFields fields) {
+    if (fields.hasField("client_id") != fields.hasField("sequence")) {
+      throw new IllegalArgumentException(
+          "client_id and sequence must both be present or both be absent");
+    }
+    return fields.hasField("sequence")
+        ? Optional.of(
+            new ClientSequence(
+                fields.getText("client_id"), fields.getInteger("sequence", 0, Long.MAX_VALUE)))
+        : Optional.empty();
   }
 
   private static CancellationRequest parseCancellation(JsonFields fields) {

@@ -198,7 +198,7 @@ public final class OutcomeFormatter {
   private static int getHttpStatus(RefusalReason reason) {
     return switch (reason) {
       case INVALID -> 400;
-      case ID_CONFLICT, OUT_OF_ORDER -> 409;
+      case ID_CONFLICT, OUT_OF_ORDER, PREDECESSOR_MISSING -> 409;
       case INSUFFICIENT_CAPACITY,
           UNKNOWN_REGION,
           UNKNOWN_INSTRUCTION,

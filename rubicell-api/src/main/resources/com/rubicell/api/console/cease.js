@@ -2,6 +2,9 @@ import { ApiError, Poller, describeError, fetchJson, sendRequest } from "./api.j
 import { CeaseProgress } from "./cease-progress.js";
 import { createElement, createSpan, getElement } from "./dom.js";
 
+const CLIENT_ID = `console-${crypto.randomUUID()}`;
+let nextSequence = 0;
+
 const TIMEOUT_MILLIS = 10_000;
 
 const EXPLANATION =
@@ -98,6 +101,8 @@ export class CeaseDialog {
       issued_at: this.getServerTime().toISOString(),
       regions: [this.regionId || "*"],
       cease: true,
+      client_id: CLIENT_ID,
+      sequence: nextSequence++,
     });
     try {
       const response = await sendRequest("/cease", {

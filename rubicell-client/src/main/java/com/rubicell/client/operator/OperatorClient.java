@@ -2,6 +2,7 @@ package com.rubicell.client.operator;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.Fields;
 import java.io.IOException;
 import java.net.URI;
@@ -30,6 +31,7 @@ public final class OperatorClient {
 
   private final ApiClient apiClient;
   private final Map<String, Integer> openCountsById = new ConcurrentHashMap<>();
+  private final SequenceAssigner sequences = new SequenceAssigner();
   private @Nullable OrderedSubmission lastSubmission;
 
   public OperatorClient(ApiClient apiClient) {
@@ -63,13 +65,23 @@ public final class OperatorClient {
   }
 
   /**
-   * Submits without blocking. Call it in the order of {@code issuedAt}. The future never fails. It
-   * completes on the I/O thread, so a dependent action must not block. A request that was issued
-   * over 5 s ago, or whose id is still being submitted, is {@code REFUSED} only if no earlier
-   * submission of it can take effect.
+   * Submits without blocking. Call it in the order of {@code issuedAt}; equal times keep the order
+   * of their first calls, also if one is repeated later. The future never fails. It completes on
+   * the I/O thread, so a dependent action must not block. A request that was issued over 5 s ago,
+   * or whose id is still being submitted, is {@code REFUSED} only if no earlier submission of it
+   * can take effect.
    */
   public CompletableFuture<InstructionResult> submit(OperatorInstruction instruction) {
-    return submitJson(instruction.issuedAt(), instruction.toJson(), instruction.isImmediateCease());
+    return submitInstruction(instruction, Optional.empty());
+  }
+
+  /**
+   * As {@link #submit(OperatorInstruction)}, with a sequence that the application assigns and
+   * stores. That keeps the order through a retry by another client or process.
+   */
+  public CompletableFuture<InstructionResult> submit(
+      OperatorInstruction instruction, ClientSequence sequence) {
+    return submitInstruction(instruction, Optional.of(sequence));
   }
 
   /**
@@ -78,14 +90,13 @@ public final class OperatorClient {
    */
   public CompletableFuture<InstructionResult> cancelInstruction(
       String targetId, String cancellationId, Instant issuedAt) {
-    return submitJson(
-        issuedAt,
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("instruction_id", cancellationId)
-            .put("issued_at", issuedAt.toString())
-            .put("cancel", targetId),
-        /* isImmediateCease= */ false);
+    return submitCancellation(targetId, cancellationId, issuedAt, Optional.empty());
+  }
+
+  /** As {@link #cancelInstruction(String, String, Instant)}, with the application's sequence. */
+  public CompletableFuture<InstructionResult> cancelInstruction(
+      String targetId, String cancellationId, Instant issuedAt, ClientSequence sequence) {
+    return submitCancellation(targetId, cancellationId, issuedAt, Optional.of(sequence));
   }
 
   /** Returns the outcome and state of an id, if one is retained. It blocks. */
@@ -119,9 +130,35 @@ public final class OperatorClient {
         .toList();
   }
 
+  private CompletableFuture<InstructionResult> submitInstruction(
+      OperatorInstruction instruction, Optional<ClientSequence> sequence) {
+    return submitJson(
+        instruction.issuedAt(), instruction.toJson(), instruction.isImmediateCease(), sequence);
+  }
+
+  private CompletableFuture<InstructionResult> submitCancellation(
+      String targetId, String cancellationId, Instant issuedAt, Optional<ClientSequence> sequence) {
+    return submitJson(
+        issuedAt,
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("instruction_id", cancellationId)
+            .put("issued_at", issuedAt.toString())
+            .put("cancel", targetId),
+        /* isImmediateCease= */ false,
+        sequence);
+  }
+
   private synchronized CompletableFuture<InstructionResult> submitJson(
-      Instant issuedAt, ObjectNode instruction, boolean isImmediateCease) {
+      Instant issuedAt,
+      ObjectNode instruction,
+      boolean isImmediateCease,
+      Optional<ClientSequence> applicationSequence) {
     String instructionId = instruction.path("instruction_id").asText();
+    ClientSequence sequence =
+        applicationSequence.orElseGet(
+            () -> sequences.assignSequence(instructionId, issuedAt, System.nanoTime()));
+    instruction.put("client_id", sequence.clientId()).put("sequence", sequence.sequence());
     boolean mayBeRepetition =
         openCountsById.merge(instructionId, 1, Integer::sum) > 1
             || issuedAt.isBefore(Instant.now().minus(MAX_NEW_REQUEST_AGE));

@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  * An api node's or settler's access to the dispatch leader. It resends unanswered requests in their
  * original order, also to a new leader, and calls each callback exactly once, on the node thread.
  *
- * <p>An instruction is refused for this attempt only if it was never sent. A sent message may still
- * arrive later, so from then on the only true answers are the journaled outcome and {@code
- * pending}. The client therefore probes the leader, and sends only while a leader has just reported
- * capacity.
+ * <p>An instruction is refused for this attempt only if it was never sent, or the only leader that
+ * it was sent to refuses every copy. Otherwise a sent message may still arrive later, so from then
+ * on the only true answers are the journaled outcome and {@code pending}. The client therefore
+ * probes the leader, and sends only while a leader has just reported capacity.
  */
 public final class DispatchClient {
   private static final long API_PROBE_INTERVAL_NANOS = 50_000_000;
@@ -89,6 +89,7 @@ public final class DispatchClient {
     private final Consumer<Optional<DispatchReply>> callback;
     private boolean wasSent;
     private boolean wasResent;
+    private boolean wasRedirected;
     private long lastSendNanos;
     private long lastSendTerm;
     private @Nullable NodeId lastDestination;
@@ -262,6 +263,8 @@ public final class DispatchClient {
   private void sendCall(Call call) {
     if (leader != null && canSend(call)) {
       call.wasResent = call.wasSent;
+      call.wasRedirected |=
+          call.wasSent && (call.lastSendTerm != leaderTerm || !leader.equals(call.lastDestination));
       call.wasSent = true;
       call.lastSendNanos = elapsedNanos;
       call.lastSendTerm = leaderTerm;
@@ -340,6 +343,13 @@ public final class DispatchClient {
     Call call = openCalls.get(answer.requestId());
     if (call != null) {
       removeCall(call);
+      if (call.wasRedirected
+          && answer.reply() instanceof DispatchReply.Refused refused
+          && !refused.reason().isFinal()) {
+        // Another leader may still journal its copy.
+        call.callback.accept(Optional.of(new DispatchReply.Pending()));
+        return;
+      }
       boolean isOutcomeUnknown =
           answer.reply() instanceof DispatchReply.Revoked && mayHaveCommittedEarlier(call);
       call.callback.accept(isOutcomeUnknown ? Optional.empty() : Optional.of(answer.reply()));

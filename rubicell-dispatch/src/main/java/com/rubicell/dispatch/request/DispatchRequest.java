@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.request;
 
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -25,13 +26,15 @@ public sealed interface DispatchRequest
    * @param afterId an id whose entry should precede this instruction's
    * @param afterTimeoutMillis how long the leader waits for that instruction to arrive
    * @param precedingIds the ids of all earlier elements of its batch, in order
+   * @param clientSequence orders it among its client's requests of the same issue time
    */
   record Submit(
       String caller,
       OperatorRequest instruction,
       Optional<String> afterId,
       int afterTimeoutMillis,
-      @Since(3) List<String> precedingIds)
+      @Since(3) List<String> precedingIds,
+      @Since(6) Optional<ClientSequence> clientSequence)
       implements DispatchRequest {
     public static final int DEFAULT_AFTER_TIMEOUT_MILLIS = 100;
     public static final int MAX_AFTER_TIMEOUT_MILLIS = 3000;
@@ -49,11 +52,41 @@ public sealed interface DispatchRequest
         OperatorRequest instruction,
         Optional<String> afterId,
         int afterTimeoutMillis) {
-      this(caller, instruction, afterId, afterTimeoutMillis, List.of());
+      this(caller, instruction, afterId, afterTimeoutMillis, List.of(), Optional.empty());
     }
 
     public Submit withPredecessors(Optional<String> newAfterId, List<String> newPrecedingIds) {
-      return new Submit(caller, instruction, newAfterId, afterTimeoutMillis, newPrecedingIds);
+      return new Submit(
+          caller, instruction, newAfterId, afterTimeoutMillis, newPrecedingIds, clientSequence);
+    }
+
+    public Submit withSequence(Optional<ClientSequence> newSequence) {
+      return new Submit(
+          caller, instruction, afterId, afterTimeoutMillis, precedingIds, newSequence);
+    }
+
+    /** Returns whether sequences order this submission and {@code other}. */
+    public boolean hasSameClient(Submit other) {
+      return clientSequence.isPresent()
+          && caller.equals(other.caller)
+          && clientSequence
+              .map(ClientSequence::clientId)
+              .equals(other.clientSequence.map(ClientSequence::clientId));
+    }
+
+    /** Returns whether it is refused, not finally, while a required id has no outcome. */
+    public boolean needsPredecessors() {
+      return !isStop()
+          && (!precedingIds.isEmpty() || (afterId.isPresent() && clientSequence.isEmpty()));
+    }
+
+    /**
+     * Returns a new set of the predecessors that must not be accepted after it. With a sequence,
+     * {@code afterId} is only awaited.
+     */
+    public SequencedSet<String> collectRequiredIds() {
+      return withPredecessors(afterId.filter(_ -> clientSequence.isEmpty()), precedingIds)
+          .collectPredecessorIds();
     }
 
     /** Returns a new set of the other ids whose entries should precede this instruction's. */

@@ -4,6 +4,7 @@ import com.rubicell.dispatch.delivery.leader.RegionSetpoints;
 import com.rubicell.model.column.ColumnSelector;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.Overtake;
@@ -153,10 +154,12 @@ public final class Schedule {
     switch (payload) {
       case Instruction instruction ->
           insertLevels(index, instruction, Span.INFINITE_MILLIS, timeMillis, cuts);
-      case SpanInstruction entry ->
-          insertLevels(index, entry.instruction(), entry.getCutEndMillis(), timeMillis, cuts);
+      case SpanInstruction entry -> {
+        insertLevels(index, entry.instruction(), entry.getCutEndMillis(), timeMillis, cuts);
+        entry.clientSequence().ifPresent(sequence -> recordSequence(entry.instruction(), sequence));
+      }
       case Cancellation cancellation -> cancelLevels(cancellation.targetIndex(), timeMillis, cuts);
-      case Overtake overtake -> issueOrder.recordOvertake(overtake, timeMillis);
+      case Overtake overtake -> issueOrder.getPassedRequests().recordOvertake(overtake, timeMillis);
       default -> {}
     }
     return cuts;
@@ -274,6 +277,13 @@ public final class Schedule {
               instruction.getSpan(),
               IntColumn.countValues(split.columns().getFirst()));
       insertLevel(level, cutEndMillis, timeMillis, cuts);
+    }
+  }
+
+  private void recordSequence(Instruction instruction, ClientSequence sequence) {
+    for (int regionIndex : instruction.getRegionIndexes()) {
+      issueOrder.recordSequence(
+          new IssueOrder.RegionSequence(regionIndex, instruction.caller(), sequence));
     }
   }
 

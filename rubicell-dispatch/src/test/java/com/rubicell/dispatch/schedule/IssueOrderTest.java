@@ -1,63 +1,80 @@
 package com.rubicell.dispatch.schedule;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.Overtake;
-import java.util.ArrayList;
+import com.rubicell.protocol.FormatVersion;
+import com.rubicell.protocol.RecordCodec;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class IssueOrderTest {
   private static final long ISSUED_AT_MILLIS = 1_800_000_000_000L;
+  private static final String CALLER = "operator:test";
 
-  private final IssueOrder order = new IssueOrder(IssueOrder.Snapshot.EMPTY);
-  private final List<String> examinedIds = new ArrayList<>();
+  private IssueOrder order = new IssueOrder(IssueOrder.Snapshot.EMPTY);
 
   @Test
-  void readsOnlyTheOvertakesThatCanOrderARequest() {
-    for (int i = 0; i < 1_000; i++) {
-      recordOvertake("cancellation" + i, "unknown" + i, 0);
-      recordOvertake("earlier" + i, "missing" + i, -1, 0);
+  void keepsSequencesOfEachCallerInASnapshot() {
+    recordAcceptance("a", 5);
+    var codec = RecordCodec.of(IssueOrder.Snapshot.class, FormatVersion.LATEST);
+    order = new IssueOrder(codec.decode(codec.encode(order.captureSnapshot())));
+
+    assertTrue(isOutOfOrder(CALLER, "a", 4));
+    assertFalse(isOutOfOrder(CALLER, "a", 5));
+    assertFalse(isOutOfOrder("operator:other", "a", 4));
+  }
+
+  @Test
+  void boundsTheClientsOfOneIssueTime() {
+    for (int i = 0; i <= IssueOrder.MAX_CLIENT_COUNT; i++) {
+      recordAcceptance("c" + i, 5);
     }
-    recordOvertake("middle", "lost", 0);
-    recordOvertake("last", "middle", 0, 1);
 
-    assertArrayEquals(new int[] {1}, findOutOfOrderRegions());
-    assertEquals(List.of("middle", "lost"), examinedIds);
+    assertEquals(IssueOrder.MAX_CLIENT_COUNT, order.captureSnapshot().sequences().size());
+    assertTrue(isOutOfOrder(CALLER, "c" + IssueOrder.MAX_CLIENT_COUNT, 4));
+    assertFalse(isOutOfOrder(CALLER, "c0", 6));
+    order.recordAcceptance(0, ISSUED_AT_MILLIS + 1);
+    assertEquals(List.of(), order.captureSnapshot().sequences());
   }
 
   @Test
-  void removesAnExpiredOvertakeFromItsIndexes() {
-    recordOvertake("last", "lost", 0, 1);
-    assertArrayEquals(new int[] {1}, findOutOfOrderRegions());
-    examinedIds.clear();
+  void removesAnExpiredOvertakeBehindOneFromTheFuture() {
+    order.recordAcceptance(0, ISSUED_AT_MILLIS);
+    PassedRequests passed = order.getPassedRequests();
+    passed.recordOvertake(createOvertake("fast", 3_600_000), ISSUED_AT_MILLIS);
+    passed.recordOvertake(createOvertake("lost", 0), ISSUED_AT_MILLIS);
+    assertTrue(isOutOfOrder(CALLER, "a", 0));
 
-    recordOvertake("next", "lost", 6_000, 1);
+    passed.recordOvertake(createOvertake("next", 6_000), ISSUED_AT_MILLIS + 6_000);
 
-    assertArrayEquals(new int[0], findOutOfOrderRegions());
-    assertEquals(List.of(), examinedIds);
+    assertFalse(isOutOfOrder(CALLER, "a", 0));
+    assertFalse(passed.isPassed("lost", ISSUED_AT_MILLIS));
+    assertEquals(2, order.captureSnapshot().overtakes().size());
   }
 
-  private void recordOvertake(String id, String afterId, int offsetMillis, int... regionIndexes) {
-    long timeMillis = ISSUED_AT_MILLIS + offsetMillis;
-    order.recordOvertake(new Overtake(id, afterId, timeMillis, regionIndexes), timeMillis);
+  private static Overtake createOvertake(String passedId, int offsetMillis) {
+    return new Overtake("cease", passedId, ISSUED_AT_MILLIS + offsetMillis, new int[] {0});
   }
 
-  private int[] findOutOfOrderRegions() {
-    return order.findOutOfOrderRegions(
-        new Submit(
-            "operator:test",
-            InstructionRequest.createConstant("new", ISSUED_AT_MILLIS, List.of(), 0, 1_000, 60),
-            Optional.empty()),
-        new int[] {0, 1},
-        _ -> true,
-        id -> {
-          examinedIds.add(id);
-          return id.equals("middle");
-        });
+  private void recordAcceptance(String clientId, long sequence) {
+    order.recordAcceptance(0, ISSUED_AT_MILLIS);
+    order.recordSequence(
+        new IssueOrder.RegionSequence(0, CALLER, new ClientSequence(clientId, sequence)));
+  }
+
+  private boolean isOutOfOrder(String caller, String clientId, long sequence) {
+    var request =
+        InstructionRequest.createConstant("new", ISSUED_AT_MILLIS, List.of(), 0, 1_000, 60);
+    Submit submission =
+        new Submit(caller, request, Optional.empty())
+            .withSequence(Optional.of(new ClientSequence(clientId, sequence)));
+    return order.findViolation(submission, 0, _ -> true).isPresent();
   }
 }

@@ -1,11 +1,10 @@
 package com.rubicell.model.dispatch;
 
 /**
- * Accompanies the entry of an instruction that is decided before one that it follows through {@code
- * after} or its batch, directly or not. Issue times cannot order the two if they are equal, so
- * while that one is undecided, an instruction for one of {@code regionIndexes} that was issued at
- * {@code issuedAtMillis} is out of order unless it follows {@code instructionId}. A cease is out of
- * order only if it is that one.
+ * Precedes the entry of a cease or cancellation that is decided before {@code afterId}, which it
+ * follows. An instruction of that id that was issued up to {@code issuedAtMillis} is out of order.
+ * So is any other of exactly that time for one of {@code regionIndexes}, unless it names {@code
+ * instructionId} as a predecessor. Up to format version 5, other instructions had overtakes too.
  */
 public record Overtake(
     String instructionId, String afterId, long issuedAtMillis, int[] regionIndexes)

@@ -1,5 +1,6 @@
 package com.rubicell.model.dispatch;
 
+import com.rubicell.protocol.Since;
 import java.util.Locale;
 
 /** Why an instruction was refused. The ordinal is journaled, so new reasons go last. */
@@ -23,7 +24,10 @@ public enum RefusalReason {
   /** A region has no bid and offer prices for a period under {@code gb-balancing}. */
   MISSING_PRICES(true),
   /** The setpoints do not fit in one journal entry. */
-  TOO_MANY_SETPOINTS(true);
+  TOO_MANY_SETPOINTS(true),
+  /** A request that it must follow had no outcome in time. */
+  @Since(6)
+  PREDECESSOR_MISSING(false);
 
   private final boolean isFinal;
 

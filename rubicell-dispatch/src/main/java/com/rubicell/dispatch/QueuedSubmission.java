@@ -1,0 +1,50 @@
+package com.rubicell.dispatch;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One unanswered copy of a submission. Two copies of one request are not equal. */
+final class QueuedSubmission {
+  private final Submit submission;
+  private final BooleanSupplier precondition;
+  private final Consumer<DispatchReply> responder;
+  private boolean isProcessed;
+
+  /** If {@code precondition} is false, it has answered the submission. */
+  QueuedSubmission(
+      Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
+    this.submission = submission;
+    this.precondition = precondition;
+    this.responder = responder;
+  }
+
+  Submit getSubmission() {
+    return submission;
+  }
+
+  String getId() {
+    return submission.instruction().instructionId();
+  }
+
+  long getIssuedAtMillis() {
+    return submission.instruction().issuedAtMillis();
+  }
+
+  boolean checkPrecondition() {
+    return precondition.getAsBoolean();
+  }
+
+  Consumer<DispatchReply> getResponder() {
+    return responder;
+  }
+
+  boolean isProcessed() {
+    return isProcessed;
+  }
+
+  void markProcessed() {
+    isProcessed = true;
+  }
+}

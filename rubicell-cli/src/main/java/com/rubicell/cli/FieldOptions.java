@@ -22,6 +22,11 @@ final class FieldOptions {
     IDEAL
   }
 
+  enum HouseholdModelName {
+    FIELD,
+    NONE
+  }
+
   @Option(names = "--no-link-delay", description = "Ignore link_rtt_ms and the link model.")
   private boolean ignoresLinkDelay;
 
@@ -51,6 +56,12 @@ final class FieldOptions {
   private String batteryParameters = "";
 
   @Option(
+      names = "--household-model",
+      paramLabel = "field|none",
+      description = "Whether a battery without a setpoint serves its home (default: none).")
+  private HouseholdModelName householdModel = HouseholdModelName.NONE;
+
+  @Option(
       names = "--firmware",
       paramLabel = "current|released",
       description =
@@ -68,6 +79,7 @@ final class FieldOptions {
             .withParameters(linkParameters),
         (getBatteryModel() == BatteryModelName.FIELD ? BatteryModel.FIELD : BatteryModel.IDEAL)
             .withParameters(batteryParameters),
+        householdModel == HouseholdModelName.FIELD,
         firmware);
   }
 
@@ -79,6 +91,7 @@ final class FieldOptions {
         "--link-parameters=" + linkParameters,
         "--battery-model=" + getBatteryModel(),
         "--battery-parameters=" + batteryParameters,
+        "--household-model=" + householdModel,
         "--firmware=" + firmware);
   }
 
@@ -89,6 +102,7 @@ final class FieldOptions {
         .put("link_parameters", linkParameters)
         .put("battery_model", getBatteryModel().name().toLowerCase(Locale.ROOT))
         .put("battery_parameters", batteryParameters)
+        .put("household_model", householdModel.name().toLowerCase(Locale.ROOT))
         .put("firmware", firmware.name().toLowerCase(Locale.ROOT));
   }
 

@@ -20,6 +20,7 @@ final class FieldOptionsTest {
             "--link-parameters=loss_percent=2",
             "--battery-model=FIELD",
             "--battery-parameters=dead_time_s=10..18; output_percent=60",
+            "--household-model=FIELD",
             "--firmware=RELEASED");
 
     FieldOptions childOptions =
@@ -31,6 +32,7 @@ final class FieldOptionsTest {
             false,
             LinkModel.CONSTANT.withParameters("loss_percent=2"),
             BatteryModel.FIELD.withParameters("dead_time_s=10..18;output_percent=60"),
+            true,
             Firmware.RELEASED),
         childOptions.createConditions());
   }

@@ -574,6 +574,19 @@ class ControlLoopTest {
   }
 
   @Test
+  void takesTheMissingReadingsOfHomesAsUnknown() {
+    connectFleet(20);
+    inverters.forEach(inverter -> inverter.homeWatts = 1_000);
+    fixture.runForMillis(10_000);
+    fixture.requireAccepted(fixture.createRequest("homes", 26_000, "north"));
+    fixture.runForMillis(70_000);
+    long setpointWatts = fixture.sumPowerWatts("north");
+    inverters.forEach(inverter -> inverter.sendsReadings = inverter.outputWatts != 1_000);
+    fixture.runForMillis(25_000);
+    assertEquals(setpointWatts, fixture.sumPowerWatts("north"));
+  }
+
+  @Test
   void leavesHomesOutUnderTheThirdVersion() {
     fixture = new DispatchFixture(1, 3);
     connectFleet(10);

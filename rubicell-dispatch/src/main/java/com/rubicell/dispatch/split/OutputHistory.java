@@ -24,6 +24,12 @@ final class OutputHistory {
   /** A sample describes setpoints that are up to this old. */
   private static final int REPORT_DELAY_SECONDS = 3;
 
+  /** A sample is incomplete if it has under this share of the batteries of a recent one. */
+  private static final int MIN_REPORTING_PERCENT = 98;
+
+  /** The batteries of a failed gateway report again within this time. */
+  private static final int RECONNECTION_SECONDS = 30;
+
   /** A trend in the error may go on for this long. */
   private static final int TREND_SECONDS = 12;
 
@@ -50,7 +56,8 @@ final class OutputHistory {
       int responseSeconds,
       long stepJoules,
       long releasedWatts,
-      long releasedStepJoules) {}
+      long releasedStepJoules,
+      int reportingCount) {}
 
   /**
    * The values that fit the samples, from {@code min} to {@code max}. Without noise, they would lie
@@ -95,7 +102,7 @@ final class OutputHistory {
    */
   record GainEvidence(Bounds bounds, long minOutputWatts, long maxCommandWatts) {}
 
-  void addSample(RegionOutput output) {
+  void addSample(RegionOutput output, int reportingCount) {
     RegionOutput.Response response = output.response();
     // If many batteries are late, that is no failure of a few, and they will all respond.
     long lateWatts = response.overdueWatts() + response.slowWatts();
@@ -112,7 +119,8 @@ final class OutputHistory {
             Math.min(response.responseSeconds(), MAX_DELAY_SECONDS),
             estimateStepJoules(response.coarseMeterCount()),
             output.releasedWatts(),
-            estimateStepJoules(output.coarseReleasedCount()));
+            estimateStepJoules(output.coarseReleasedCount()),
+            reportingCount);
     nextIndex = (nextIndex + 1) % CAPACITY;
     sampleCount = Math.min(sampleCount + 1, CAPACITY);
     gainSampleCount = Math.min(gainSampleCount + 1, CAPACITY);
@@ -123,10 +131,18 @@ final class OutputHistory {
     gainSampleCount = -REPORT_DELAY_SECONDS;
   }
 
+  /** A home whose readings have stopped still has its output, so their lack bounds nothing. */
   Bounds boundReleasedWatts() {
     Bounds bounds = Bounds.NONE;
+    long reportingCount = 0;
+    for (int age = 0; age < Math.min(sampleCount, RECONNECTION_SECONDS); age++) {
+      reportingCount = Math.max(reportingCount, getSample(age).reportingCount());
+    }
     var window = new Window();
     for (int age = 0; age < Math.min(sampleCount, MAX_WINDOW_LENGTH); age++) {
+      if (100L * getSample(age).reportingCount() < MIN_REPORTING_PERCENT * reportingCount) {
+        break;
+      }
       if (window.addValue(getSample(age).releasedWatts())) {
         long meanWatts = window.sum / window.length;
         long marginWatts =

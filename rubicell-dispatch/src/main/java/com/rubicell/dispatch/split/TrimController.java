@@ -119,7 +119,7 @@ public final class TrimController implements Correction.Source {
     if (telemetry.reportingBatteryCount() == 0) {
       return;
     }
-    loop.history.addSample(telemetry.output());
+    loop.history.addSample(telemetry.output(), telemetry.reportingBatteryCount());
     loop.releasedWatts = loop.history.boundReleasedWatts().correctValue(loop.releasedWatts);
     OutputHistory.GainEvidence evidence = loop.history.boundGain();
     OutputHistory.Bounds bounds = evidence.bounds();

@@ -3,6 +3,7 @@ package com.rubicell.loadtest.fleet;
 import com.rubicell.client.battery.BatteryDevice;
 import com.rubicell.client.battery.ReadingQueue;
 import com.rubicell.loadtest.field.Firmware;
+import com.rubicell.loadtest.field.Household;
 import com.rubicell.loadtest.field.Inverter;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
@@ -13,6 +14,7 @@ import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.csv.FleetRow;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class SimulatedBattery implements BatteryDevice {
   private final BatteryState state;
   private final long bootMillis;
   private final Inverter inverter;
+  private final @Nullable Household household;
   private boolean isFollowing;
 
   /** Unlike the index in {@link BatteryState}, a continuation does not change it. */
@@ -64,8 +67,9 @@ final class SimulatedBattery implements BatteryDevice {
     state = new BatteryState(ThreadLocalRandom.current().nextLong());
     bootMillis =
         Math.floorDiv(System.nanoTime(), 1_000_000) - thread.random.nextInt(Integer.MAX_VALUE);
-    inverter =
-        new Inverter(thread.conditions.batteryModel(), enrolment, thread.createBatteryRandom(row));
+    RandomGenerator random = thread.createBatteryRandom(row);
+    inverter = new Inverter(thread.conditions.batteryModel(), enrolment, random);
+    household = thread.conditions.hasHouseholds() ? new Household(random) : null;
   }
 
   /** Holds back readings from now until the battery is next attached. */
@@ -223,10 +227,18 @@ final class SimulatedBattery implements BatteryDevice {
     if (uptimeMillis <= meteredUptimeMillis) {
       return;
     }
-    energyMillijoules +=
-        inverter.advanceTime(
-            uptimeMillis - meteredUptimeMillis,
-            isFollowing ? state.computeEnergyMillijoules(meteredUptimeMillis, uptimeMillis) : 0);
+    long durationMillis = uptimeMillis - meteredUptimeMillis;
+    long commandedMillijoules =
+        isFollowing ? state.computeEnergyMillijoules(meteredUptimeMillis, uptimeMillis) : 0;
+    if (household != null) {
+      long releaseMillis =
+          isFollowing
+              ? Math.clamp(state.getStopUptimeMillis(), meteredUptimeMillis, uptimeMillis)
+              : meteredUptimeMillis;
+      commandedMillijoules +=
+          household.advanceTime(durationMillis) * (uptimeMillis - releaseMillis);
+    }
+    energyMillijoules += inverter.advanceTime(durationMillis, commandedMillijoules);
     if (isFollowing) {
       instructionIndex = state.getInstructionIndex(meteredUptimeMillis);
       isFollowing = state.isActive(uptimeMillis);

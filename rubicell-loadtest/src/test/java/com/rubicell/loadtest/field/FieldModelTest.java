@@ -98,6 +98,36 @@ final class FieldModelTest {
     assertEquals(0.995 * (0.95 * 0.9645 + 0.05 * 0.6), meanWatts / 5_000, 0.003);
   }
 
+  @Test
+  void countsWholeStepsAndLosesNoEnergy() {
+    Inverter inverter = createInverter("meter_step_j=3600");
+    int[] readings = IntStream.range(0, 480).map(_ -> inverter.countEnergy(-750)).toArray();
+
+    assertTrue(IntStream.of(readings).allMatch(joules -> joules == 0 || joules == -3_600));
+    assertEquals(-750 * 480, IntStream.of(readings).sum());
+  }
+
+  @Test
+  void keepsOneOutputWhileStuck() {
+    Inverter inverter = createInverter("stuck_percent=100");
+    long millijoules = inverter.advanceTime(1_000, 0);
+
+    assertTrue(millijoules != 0);
+    assertEquals((double) millijoules, (double) inverter.advanceTime(1_000, 5_000_000), 1);
+    assertEquals((double) millijoules, (double) inverter.advanceTime(1_000, -4_000_000), 1);
+  }
+
+  @Test
+  void givesHomesTheirMeanLoadAndATenthOfThemASurplus() {
+    int[] watts =
+        IntStream.range(0, 20_000).map(_ -> new Household(random).advanceTime(1)).toArray();
+
+    assertEquals(700, IntStream.of(watts).map(Math::abs).average().orElseThrow(), 15);
+    assertEquals(2_000, (double) IntStream.of(watts).filter(value -> value < 0).count(), 150);
+    assertTrue(
+        IntStream.of(watts).map(Math::abs).allMatch(value -> value >= 200 && value <= 3_000));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = "=>",

@@ -43,6 +43,7 @@ interface RegionStatus {
   clock_skew_count: number;
   identity_conflict_count: number;
   reporting_count: number;
+  delivery: Delivery;
   excluded_count: number;
   export_capacity_w: number;
   import_capacity_w: number;

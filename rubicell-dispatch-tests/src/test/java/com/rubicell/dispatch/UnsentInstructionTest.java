@@ -16,7 +16,6 @@ import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -167,17 +166,7 @@ class UnsentInstructionTest {
     fixture.runForMillis(60_000);
 
     assertEquals(List.of(), listUnsentIds());
-    assertEquals(
-        List.of("a"),
-        fixture.listEvents().stream()
-            .flatMap(
-                status ->
-                    status.event()
-                            instanceof DispatchEvent.InstructionsUnconfirmed(var instructions)
-                        ? instructions.stream()
-                        : Stream.empty())
-            .map(DispatchEvent.UnsentInstruction::instructionId)
-            .toList());
+    assertEquals(List.of("a"), listUnconfirmedIds());
   }
 
   @Test
@@ -378,21 +367,12 @@ class UnsentInstructionTest {
     fixture.requireAccepted(fixture.createRequest("running", 1_000, "north"));
     fixture.runForMillis(4_000);
     fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
-    var outcome = new CompletableFuture<DispatchReply.Outcome>();
-    fixture.client.submitInstruction(
-        new DispatchRequest.Submit(
-            "operator:test",
-            new CancellationRequest("cancel", fixture.simulation.getTimeMillis(), "running"),
-            Optional.empty()),
-        outcome::complete);
-    assertInstanceOf(DispatchReply.Accepted.class, fixture.awaitResult(outcome));
+    cancelInstruction("running");
     fixture.runForMillis(4_000);
     assertEquals(1_000, fixture.sumPowerWatts("north"));
     fixture.runForMillis(60_000);
 
-    boolean isReported = hasDeliveryFailureEvent();
-    KnownIssue.expectFailure(
-        "a cancellation whose stops reach no battery gets no event", () -> assertTrue(isReported));
+    assertEquals(List.of("cancel"), listUnconfirmedIds());
   }
 
   @Test
@@ -409,9 +389,70 @@ class UnsentInstructionTest {
     assertTrue(inverters.getFirst().state.getPowerWatts(fixture.getUptimeMillis()) > 0);
     fixture.runForMillis(60_000);
 
-    boolean isReported = hasDeliveryFailureEvent();
-    KnownIssue.expectFailure(
-        "a cease that misses only some of its regions gets no event", () -> assertTrue(isReported));
+    var event = fixture.listEvents().stream().map(DispatchReply.EventStatus::event).filter(DispatchEvent.InstructionsPartlyUnsent.class::isInstance).map(DispatchEvent.InstructionsPartlyUnsent.class::cast).toList().getLast();
+    assertEquals("cease", event.instructions().getFirst().instructionId());
+    assertArrayEquals(new int[] {2}, event.instructions().getFirst().regionIndexes());
+  }
+
+  @Test
+  void doesNotReportADeliveredCancellation() {
+    fixture.requireAccepted(fixture.createRequest("running", 1_000, "north"));
+    fixture.runForMillis(4_000);
+    cancelInstruction("running");
+    fixture.runForMillis(10_000);
+
+    assertFalse(hasDeliveryFailureEvent());
+  }
+
+  @Test
+  void reportsReplacedInstructionsOnceTheirRegionHasHadNoDeliveryForThreeSeconds() {
+    connectInverters();
+    fixture.dropsSetpoints = true;
+    for (int index = 0; index < 4; index++) {
+      fixture.requireAccepted(fixture.createRequest("lost-" + index, 1_000 + index, "west"));
+      fixture.runForMillis(1_200);
+    }
+    fixture.requireAccepted(fixture.createRequest("cease", 0, "west"));
+    fixture.dropsSetpoints = false;
+    fixture.runForMillis(10_000);
+
+    assertEquals(List.of("lost-2"), listUnconfirmedIds());
+    assertEquals(List.of("lost-3"), listUnsentIds());
+  }
+
+  @Test
+  void doesNotReportAStreamOfDeliveredInstructions() {
+    for (int index = 0; index < 100; index++) {
+      var _ =
+          fixture.startSubmission(
+              fixture.createRequest("stream-" + index, 1_000 + index % 3, "north"), Optional.empty());
+      fixture.runForMillis(index % 10 == 0 ? 500 : 2);
+    }
+    fixture.runForMillis(10_000);
+
+    assertFalse(hasDeliveryFailureEvent());
+  }
+
+  private void cancelInstruction(String targetId) {
+    var outcome = new CompletableFuture<DispatchReply.Outcome>();
+    fixture.client.submitInstruction(
+        new DispatchRequest.Submit(
+            "operator:test",
+            new CancellationRequest("cancel", fixture.simulation.getTimeMillis(), targetId),
+            Optional.empty()),
+        outcome::complete);
+    assertInstanceOf(DispatchReply.Accepted.class, fixture.awaitResult(outcome));
+  }
+
+  private List<String> listUnconfirmedIds() {
+    return fixture.listEvents().stream()
+        .flatMap(
+            status ->
+                status.event() instanceof DispatchEvent.InstructionsUnconfirmed(var instructions)
+                    ? instructions.stream()
+                    : Stream.empty())
+        .map(DispatchEvent.UnsentInstruction::instructionId)
+        .toList();
   }
 
   private boolean hasDeliveryFailureEvent() {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +33,19 @@ class VacatedOffsetTest {
     cluster.getReplicas().forEach(cluster::restartReplica);
     cluster.runForMillis(10_000);
     assertEquals(new DeliveryCounts(8, 0, 0, 0, 0, 0, 0), fetchCounts("later"));
+  }
+
+  @Test
+  void regionCountsEachBatteryOnceForItsLatestSetpoints() {
+    fixture.dispatchNow("first", 20, 30_000, "north");
+    cluster.runForMillis(2_000);
+    fixture.dispatchNow("second", 5, 40_000, "north");
+    assertEquals(new DeliveryCounts(0, 0, 0, 0, 8, 0, 0), cluster.listRegions().getFirst().delivery());
+    cluster.runForMillis(10_000);
+
+    DeliveryCounts counts = cluster.listRegions().getFirst().delivery();
+    assertEquals(8, counts.applied() + counts.continued());
+    assertEquals(0, counts.pending());
   }
 
   @Test
@@ -66,9 +78,7 @@ class VacatedOffsetTest {
 
     DeliveryCounts counts = fetchFinalCounts("later");
     assertEquals(8, counts.applied());
-    KnownIssue.expectFailure(
-        "a vacated offset counts as unconfirmed if a gateway fails after a change of leader",
-        () -> assertEquals(0, counts.unconfirmed()));
+    assertEquals(0, counts.unconfirmed());
   }
 
   /** The battery counts as reachable for 6 s after its gateway has failed. */
@@ -88,9 +98,7 @@ class VacatedOffsetTest {
 
     DeliveryCounts counts = fetchFinalCounts("open");
     assertEquals(7, counts.applied());
-    KnownIssue.expectFailure(
-        "the counts omit the setpoint of a disconnected battery that leaves before it is offline",
-        () -> assertEquals(1, counts.undelivered()));
+    assertEquals(1, counts.undelivered());
   }
 
   /** The battery confirms, disconnects and leaves before the provisional record. */
@@ -105,9 +113,7 @@ class VacatedOffsetTest {
 
     DeliveryCounts counts = fetchFinalCounts("open");
     assertEquals(8, counts.applied());
-    KnownIssue.expectFailure(
-        "an applied setpoint also counts as undelivered if its battery leaves while offline",
-        () -> assertEquals(0, counts.undelivered()));
+    assertEquals(0, counts.undelivered());
   }
 
   /** The south region has no offset that was vacated before the instruction. */
@@ -124,9 +130,7 @@ class VacatedOffsetTest {
     // The battery north-0 has moved to this region, and has not reconnected.
     DeliveryCounts counts = fetchFinalCounts("open");
     assertEquals(9, counts.applied());
-    KnownIssue.expectFailure(
-        "an unconfirmed setpoint also counts as undelivered if its battery leaves while offline",
-        () -> assertEquals(2, counts.undelivered() + counts.unconfirmed()));
+    assertEquals(2, counts.undelivered() + counts.unconfirmed());
   }
 
   private void restartLeaderAndGateway() {

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryHost;
+import com.rubicell.dispatch.delivery.leader.OpenDelivery;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.fleet.Battery;
@@ -238,8 +239,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
   }
 
   @Override
-  public void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record) {
-    unsent.applyDelivery(instructionIndex, record);
+  public void handleDeliveryRecord(OpenDelivery delivery, SparseDeliveryEntry.Region record) {
+    unsent.applyDelivery(delivery.instructionIndex(), delivery.finishMillis(), record);
   }
 
   @Override

@@ -73,7 +73,7 @@ final class InstructionApplier {
   /** Call it before each entry. The setpoints of a level that ended unstarted are undelivered. */
   void removeEndedLevels(long timeMillis) {
     for (Level level : state.getSchedule().removeEndedLevels(timeMillis)) {
-      state.getUnsent().addEndedSpan(level, level.span());
+      addEndedSpan(level, level.span());
       if (!state.getSchedule().isAssigned(level)) {
         state.addClosedDelivery(
             level.instructionIndex(), new DeliveryCounts(0, 0, countSetpoints(level), 0, 0, 0, 0));
@@ -123,6 +123,9 @@ final class InstructionApplier {
           header.timeMillis(),
           Profile.createStop(header.timeMillis()).offsetsMillis(),
           stop);
+      state
+          .getUnsent()
+          .addCancellationStop(state.getSchedule().findAssignment(stop.regionIndex()).orElseThrow());
     }
     addEvent(
         header,
@@ -163,6 +166,14 @@ final class InstructionApplier {
             refusal.detail()));
   }
 
+  /** A region without batteries misses nothing. */
+  private void addEndedSpan(Level level, Span span) {
+    int regionIndex = level.regionIndex();
+    boolean hasBatteries =
+        state.getVacatedOffsets(regionIndex).nextClearBit(0) < state.getBatteryCount(regionIndex);
+    state.getUnsent().addEndedSpan(level, hasBatteries ? span : span.endAt(span.startMillis()));
+  }
+
   /** Counts the setpoints of an unstarted level, except those at vacated offsets. */
   private int countSetpoints(Level level) {
     return level.setpointCount()
@@ -176,7 +187,7 @@ final class InstructionApplier {
       if (!cut.removesLevel(header.timeMillis())) {
         continue;
       }
-      state.getUnsent().addEndedSpan(cut.level(), cut.remainder());
+      addEndedSpan(cut.level(), cut.remainder());
       if (!schedule.isAssigned(cut.level())) {
         state.addClosedDelivery(
             cut.level().instructionIndex(),

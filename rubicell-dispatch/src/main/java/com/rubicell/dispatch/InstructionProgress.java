@@ -1,26 +1,31 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
-import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
-import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.protocol.Since;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** What the journal shows of one instruction's delivery in each region, until that is final. */
+/**
+ * What the journal shows of the delivery of one instruction or cancellation in each region, until
+ * that is final.
+ */
 final class InstructionProgress {
-  /** In a burst, an instruction may be delayed or skipped for this long without a fault. */
+  /** In a burst, a region's instructions may be delayed or skipped for this long without a fault. */
   static final long MAX_DELAY_MILLIS = 3_000;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -30,6 +35,8 @@ final class InstructionProgress {
     UNCONFIRMED,
     PARTLY_UNSENT
   }
+
+  record Failure(Outcome outcome, int[] missedRegionIndexes) {}
 
   /**
    * What became of a region's setpoints.
@@ -60,20 +67,38 @@ final class InstructionProgress {
 
   record RegionEvidence(int regionIndex, Evidence evidence) {}
 
-  /** An ended span whose level was not 0 W from {@code powerMillis} on. */
-  record PoweredSpan(int regionIndex, Span span, long powerMillis) {}
+  /** An ended span whose level was not 0 W from {@code powerMillis} on, which may be never. */
+  record EndedSpan(int regionIndex, Span span, long powerMillis) {
+    boolean hasPower() {
+      return powerMillis != NEVER;
+    }
+  }
 
+  /** {@code poweredSpans} are the undecided spans. From format version 6 on, they include stops. */
   record Snapshot(
       long instructionIndex,
       List<RegionEvidence> regions,
-      List<PoweredSpan> poweredSpans,
-      List<Schedule.Assignment> openAssignments) {}
+      List<EndedSpan> poweredSpans,
+      List<Schedule.Assignment> openAssignments,
+      @Since(6) List<DeliveryKey> briefKeys,
+      @Since(6) boolean needsPower,
+      @Since(6) List<EndedSpan> missedSpans) {}
 
   private final Map<Integer, Evidence> evidenceByRegion = new TreeMap<>();
-  private final List<PoweredSpan> poweredSpans = new ArrayList<>();
+
+  /** The ended spans whose regions still have open setpoints. */
+  private final List<EndedSpan> undecidedSpans = new ArrayList<>();
+
+  private final List<EndedSpan> missedSpans = new ArrayList<>();
 
   /** The setpoints whose delivery records may still change the outcome. */
-  private final Map<DeliveryKey, Schedule.Assignment> openAssignments = new TreeMap<>();
+  private final NavigableMap<DeliveryKey, Schedule.Assignment> openAssignments = new TreeMap<>();
+
+  /** The same, after {@link #discardColumns}. */
+  private final NavigableSet<DeliveryKey> briefKeys = new TreeSet<>();
+
+  /** Whether an ended span had power. */
+  private boolean needsPower;
 
   static InstructionProgress restoreSnapshot(Snapshot snapshot) {
     var progress = new InstructionProgress();
@@ -81,7 +106,10 @@ final class InstructionProgress {
     snapshot
         .regions()
         .forEach(region -> progress.addEvidence(region.regionIndex(), region.evidence()));
-    progress.poweredSpans.addAll(snapshot.poweredSpans());
+    progress.needsPower = snapshot.needsPower();
+    snapshot.poweredSpans().forEach(progress::addEndedSpan);
+    progress.missedSpans.addAll(snapshot.missedSpans());
+    progress.briefKeys.addAll(snapshot.briefKeys());
     return progress;
   }
 
@@ -91,8 +119,11 @@ final class InstructionProgress {
         evidenceByRegion.entrySet().stream()
             .map(entry -> new RegionEvidence(entry.getKey(), entry.getValue()))
             .toList(),
-        List.copyOf(poweredSpans),
-        List.copyOf(openAssignments.values()));
+        List.copyOf(undecidedSpans),
+        List.copyOf(openAssignments.values()),
+        List.copyOf(briefKeys),
+        needsPower,
+        List.copyOf(missedSpans));
   }
 
   void addAssignment(Schedule.Assignment assignment) {
@@ -102,27 +133,36 @@ final class InstructionProgress {
     }
   }
 
-  /** Returns whether the record is one of an open assignment. */
+  /**
+   * Makes any confirmation count as timely power. Most instructions of a burst are replaced at
+   * once, and decoding their setpoints would cost the node thread time for each battery.
+   */
+  void discardColumns() {
+    briefKeys.addAll(openAssignments.keySet());
+    openAssignments.clear();
+  }
+
+  /** Returns whether the record is one of open setpoints. */
   boolean applyDelivery(SparseDeliveryEntry.Region record) {
     RegionDelivery delivery = record.delivery();
     var key = new DeliveryKey(delivery.regionIndex(), delivery.setpointIndex());
     Schedule.Assignment assignment = openAssignments.get(key);
-    if (assignment == null) {
+    if (assignment == null && !briefKeys.contains(key)) {
       return false;
     }
-    BitSet confirmed = BitSet.valueOf(delivery.applied());
-    confirmed.or(BitSet.valueOf(record.continued()));
-    BitSet unconfirmed = BitSet.valueOf(delivery.unconfirmed());
-    boolean hasStarted = hasPower(assignment, confirmed);
+    boolean hasStarted =
+        hasPower(assignment, delivery.applied()) || hasPower(assignment, record.continued());
+    long entryMillis = assignment == null ? 0 : assignment.timeMillis();
     addEvidence(
         key.regionIndex(),
         new Evidence(
-            !confirmed.isEmpty() || !BitSet.valueOf(record.idle()).isEmpty(),
-            !unconfirmed.isEmpty(),
-            hasStarted ? assignment.timeMillis() : NEVER,
-            !hasStarted && hasPower(assignment, unconfirmed)));
+            hasBit(delivery.applied()) || hasBit(record.continued()) || hasBit(record.idle()),
+            hasBit(delivery.unconfirmed()),
+            hasStarted ? entryMillis : NEVER,
+            !hasStarted && hasPower(assignment, delivery.unconfirmed())));
     if (hasStarted || delivery.closed()) {
       openAssignments.remove(key);
+      briefKeys.remove(key);
     }
     return true;
   }
@@ -132,85 +172,123 @@ final class InstructionProgress {
   }
 
   /** Records that {@code level} has ended, and was in force for {@code span}. */
-  void addEndedSpan(Schedule.Level level, Span span) {
-    if (span.isEmpty()) {
-      return;
+  void addEndedLevel(Schedule.Level level, Span span) {
+    if (!span.isEmpty()) {
+      addEndedSpan(new EndedSpan(level.regionIndex(), span, findPowerMillis(level, span)));
     }
-    findPowerMillis(level, span)
-        .ifPresent(
-            powerMillis ->
-                poweredSpans.add(new PoweredSpan(level.regionIndex(), span, powerMillis)));
+  }
+
+  void addEndedStop(int regionIndex, Span span) {
+    addEndedSpan(new EndedSpan(regionIndex, span, NEVER));
+  }
+
+  private void addEndedSpan(EndedSpan ended) {
+    undecidedSpans.add(ended);
+    needsPower |= ended.hasPower();
   }
 
   /** See {@link UnsentInstructions#isConfirmationOverdue}. */
   boolean isConfirmationOverdue(Schedule.Level level, long assignmentMillis, long timeMillis) {
-    return getEvidence(level.regionIndex()).powerMillis() == NEVER
-        && findPowerMillis(level, level.span()).stream()
-            .map(powerMillis -> powerMillis + MAX_DELAY_MILLIS)
-            .anyMatch(dueMillis -> assignmentMillis <= dueMillis && timeMillis > dueMillis);
+    if (getEvidence(level.regionIndex()).powerMillis() != NEVER) {
+      return false;
+    }
+    long powerMillis = findPowerMillis(level, level.span());
+    return assignmentMillis - MAX_DELAY_MILLIS <= powerMillis
+        && timeMillis - MAX_DELAY_MILLIS > powerMillis;
   }
 
-  private static OptionalLong findPowerMillis(Schedule.Level level, Span span) {
+  private static long findPowerMillis(Schedule.Level level, Span span) {
     ProfilePoints points = level.profile().extractPoints(span);
     return IntStream.range(0, points.watts().length)
         .filter(point -> points.watts()[point] != 0)
         .mapToLong(point -> span.startMillis() + points.offsetsMillis()[Math.max(0, point - 1)])
-        .findFirst();
+        .findFirst()
+        .orElse(NEVER);
   }
 
+  /** Returns whether setpoints are open that were in force long enough to be sent. */
   boolean hasOpenAssignments() {
     return !openAssignments.isEmpty();
+  }
+
+  boolean hasOpenSetpoints() {
+    return hasOpenAssignments() || !briefKeys.isEmpty();
   }
 
   Evidence sumEvidence() {
     return evidenceByRegion.values().stream().reduce(Evidence.NONE, Evidence::addEvidence);
   }
 
-  /** Call it once every span has ended, and no assignment is open. */
-  Optional<Outcome> findFailure(EventStatus status) {
-    boolean needsPower = !poweredSpans.isEmpty();
-    Evidence evidence = sumEvidence();
-    boolean hasMissedSpan =
-        needsPower
-            ? listMissedRegions(status).length > 0
-            : !evidence.isReached()
-                && status.spans().stream()
-                    .anyMatch(remainder -> isLongEnough(status, remainder.span()));
-    if (!hasMissedSpan) {
-      return Optional.empty();
-    }
-    if (evidence.hasStarted(needsPower)) {
-      return Optional.of(Outcome.PARTLY_UNSENT);
-    }
-    return Optional.of(evidence.mayHaveStarted(needsPower) ? Outcome.UNCONFIRMED : Outcome.UNSENT);
+  /**
+   * Decides the ended spans of the regions that have no open setpoints.
+   *
+   * @param minSpanMillis the length from which a span without delivery is missed. A shorter one is
+   *     missed if its region has had no delivery for {@link #MAX_DELAY_MILLIS}.
+   */
+  void decideSpans(long acceptanceMillis, long minSpanMillis, DeliveryGaps gaps) {
+    undecidedSpans.removeIf(
+        ended -> {
+          int regionIndex = ended.regionIndex();
+          var regionStart = new DeliveryKey(regionIndex, 0);
+          if (isInRegion(openAssignments.ceilingKey(regionStart), regionIndex)
+              || isInRegion(briefKeys.ceiling(regionStart), regionIndex)) {
+            return false;
+          }
+          Evidence evidence = getEvidence(regionIndex);
+          boolean isMissed =
+              evidence.hasStarted(ended.hasPower())
+                  ? ended.hasPower()
+                      && evidence.powerMillis() - MAX_DELAY_MILLIS
+                          > Math.max(ended.powerMillis(), acceptanceMillis)
+                  : gaps.extendGap(regionIndex, ended.span()) >= MAX_DELAY_MILLIS
+ || ended.span().endMillis() - ended.span().startMillis() >= minSpanMillis;
+          if (isMissed) {
+            missedSpans.add(ended);
+          }
+          return true;
+        });
   }
 
-  /** Returns the regions in which no battery confirmed power that was journaled in time. */
-  int[] listMissedRegions(EventStatus status) {
-    return poweredSpans.stream()
-        .filter(
-            powered ->
-                isLongEnough(status, powered.span())
-                    && getEvidence(powered.regionIndex()).powerMillis()
-                        > Math.max(powered.powerMillis(), status.timeMillis()) + MAX_DELAY_MILLIS)
-        .mapToInt(PoweredSpan::regionIndex)
-        .sorted()
-        .toArray();
+  /** Call it once every span is decided. Of an instruction with power, only power counts. */
+  Optional<Failure> findFailure() {
+    int[] regionIndexes =
+        missedSpans.stream()
+            .filter(missed -> missed.hasPower() == needsPower)
+            .mapToInt(EndedSpan::regionIndex)
+            .sorted()
+            .toArray();
+    if (regionIndexes.length == 0) {
+      return Optional.empty();
+    }
+    Evidence evidence = sumEvidence();
+    if (evidence.hasStarted(needsPower)) {
+      return Optional.of(new Failure(Outcome.PARTLY_UNSENT, regionIndexes));
+    }
+    return Optional.of(
+        new Failure(
+            evidence.mayHaveStarted(needsPower) ? Outcome.UNCONFIRMED : Outcome.UNSENT,
+            new int[0]));
   }
 
   private Evidence getEvidence(int regionIndex) {
     return evidenceByRegion.getOrDefault(regionIndex, Evidence.NONE);
   }
 
-  static boolean isLongEnough(EventStatus status, Span span) {
-    return span.endMillis() - span.startMillis()
-        >= Math.min(MAX_DELAY_MILLIS, ((InstructionAccepted) status.event()).durationMillis());
+  private static boolean isInRegion(@Nullable DeliveryKey key, int regionIndex) {
+    return key != null && key.regionIndex() == regionIndex;
   }
 
-  private static boolean hasPower(Schedule.Assignment assignment, BitSet offsets) {
-    return !offsets.isEmpty()
-        && assignment.split().columns().stream()
-            .map(IntColumn::decode)
-            .anyMatch(watts -> offsets.stream().anyMatch(offset -> watts[offset] != 0));
+  private static boolean hasBit(byte[] bitmap) {
+    return IntStream.range(0, bitmap.length).anyMatch(index -> bitmap[index] != 0);
+  }
+
+  private static boolean hasPower(Schedule.@Nullable Assignment assignment, byte[] bitmap) {
+    if (assignment == null || !hasBit(bitmap)) {
+      return hasBit(bitmap);
+    }
+    BitSet offsets = BitSet.valueOf(bitmap);
+    return assignment.split().columns().stream()
+        .map(IntColumn::decode)
+        .anyMatch(watts -> offsets.stream().anyMatch(offset -> watts[offset] != 0));
   }
 }

@@ -8,11 +8,15 @@ import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.InstructionAccepted;
 import com.rubicell.dispatch.request.DispatchEvent.UnsentInstruction;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
+import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.protocol.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,17 +26,21 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Reports the accepted instructions that ended without reaching their batteries, on every replica.
+ * Reports the accepted instructions and cancellations that ended without reaching their batteries, on every replica.
  */
 public final class UnsentInstructions {
   record Report(Outcome outcome, UnsentInstruction instruction) {}
 
   record Snapshot(
-      List<InstructionProgress.Snapshot> progress, List<Report> reports, List<Long> unsentIndexes) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+      List<InstructionProgress.Snapshot> progress, List<Report> reports, List<Long> unsentIndexes,
+      @Since(6) List<DeliveryGaps.Gap> gaps) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
   }
 
+  private static final long STOP_MILLIS = Profile.createStop(0).getEndMillis();
+
   private final EventStore events;
+  private final DeliveryGaps gaps;
   private final Map<Long, InstructionProgress> progressByIndex = new TreeMap<>();
 
   /** The reports that are not yet in the feed. */
@@ -45,6 +53,7 @@ public final class UnsentInstructions {
 
   UnsentInstructions(EventStore events, Snapshot snapshot) {
     this.events = events;
+    gaps = new DeliveryGaps(snapshot.gaps());
     reports = new ArrayList<>(snapshot.reports());
     unsentIndexes = new TreeSet<>(snapshot.unsentIndexes());
     for (InstructionProgress.Snapshot progress : snapshot.progress()) {
@@ -92,7 +101,8 @@ public final class UnsentInstructions {
             .map(entry -> entry.getValue().captureSnapshot(entry.getKey()))
             .toList(),
         List.copyOf(reports),
-        List.copyOf(unsentIndexes));
+        List.copyOf(unsentIndexes),
+ gaps.captureSnapshot());
   }
 
   /** Ignores the stops that carry an instruction's index after its span. */
@@ -102,16 +112,32 @@ public final class UnsentInstructions {
     }
   }
 
-  /** Records that {@code level} has left the schedule, and was in force for {@code span}. */
+  /** Records the stop of one region that a cancellation's entry holds. */
+  void addCancellationStop(Schedule.Assignment stop) {
+    getProgress(stop.setpointIndex()).addAssignment(stop);
+  }
+
+  /** Records that {@code level} has left the schedule, and had batteries for {@code span}. */
   void addEndedSpan(Schedule.Level level, Span span) {
-    getProgress(level.instructionIndex()).addEndedSpan(level, span);
+    getProgress(level.instructionIndex()).addEndedLevel(level, span);
     changedIndexes.add(level.instructionIndex());
   }
 
-  void applyDelivery(long instructionIndex, SparseDeliveryEntry.Region record) {
+  /** {@code finishMillis} is the time at which the setpoints end or were superseded. */
+  void applyDelivery(long instructionIndex, long finishMillis, SparseDeliveryEntry.Region record) {
     InstructionProgress progress = progressByIndex.get(instructionIndex);
     if (progress != null && progress.applyDelivery(record)) {
       changedIndexes.add(instructionIndex);
+      return;
+    }
+    // A cancellation's stops carry the index of its target.
+    RegionDelivery delivery = record.delivery();
+    InstructionProgress cancellation = progressByIndex.get(delivery.setpointIndex());
+    if (cancellation != null && delivery.closed() && cancellation.applyDelivery(record)) {
+      long startMillis =
+          events.findStatus(delivery.setpointIndex()).map(EventStatus::timeMillis).orElse(0L);
+      cancellation.addEndedStop(delivery.regionIndex(), new Span(startMillis, finishMillis));
+      changedIndexes.add(delivery.setpointIndex());
     }
   }
 
@@ -177,19 +203,25 @@ public final class UnsentInstructions {
 
   private void decideOutcome(long instructionIndex, long timeMillis) {
     EventStatus status = events.findStatus(instructionIndex).orElse(null);
-    if (status == null
-        || isJournaledByRestore(status)
-        || status.spans().stream()
-            .noneMatch(remainder -> InstructionProgress.isLongEnough(status, remainder.span()))) {
+    if (status == null || isJournaledByRestore(status)) {
       progressByIndex.remove(instructionIndex);
       return;
     }
     InstructionProgress progress = getProgress(instructionIndex);
-    if (hasEnded(status, timeMillis) && !progress.hasOpenAssignments()) {
+    long minSpanMillis =
+        status.event() instanceof InstructionAccepted accepted
+            ? Math.min(InstructionProgress.MAX_DELAY_MILLIS, accepted.durationMillis())
+            : STOP_MILLIS;
+    if (status.event() instanceof InstructionAccepted
+        && status.spans().stream()
+            .map(SpanInForce::span)
+            .allMatch(span -> span.endMillis() - span.startMillis() < minSpanMillis)) {
+      progress.discardColumns();
+    }
+    progress.decideSpans(status.timeMillis(), minSpanMillis, gaps);
+    if (hasEnded(status, timeMillis) && !progress.hasOpenSetpoints()) {
       progressByIndex.remove(instructionIndex);
-      progress
-          .findFailure(status)
-          .ifPresent(outcome -> addReport(status, outcome, progress.listMissedRegions(status)));
+      progress.findFailure().ifPresent(failure -> addReport(status, failure));
     }
   }
 
@@ -200,16 +232,13 @@ public final class UnsentInstructions {
         && accepted.instructionId().startsWith(Instruction.RESTORE_ID_PREFIX);
   }
 
-  private void addReport(EventStatus status, Outcome outcome, int[] regionIndexes) {
-    String instructionId = ((InstructionAccepted) status.event()).instructionId();
+  private void addReport(EventStatus status, InstructionProgress.Failure failure) {
+    String instructionId = ((DispatchEvent.Decision) status.event()).instructionId();
     reports.add(
         new Report(
-            outcome,
-            new UnsentInstruction(
-                status.index(),
-                instructionId,
-                outcome == Outcome.PARTLY_UNSENT ? regionIndexes : new int[0])));
-    if (outcome == Outcome.UNSENT) {
+            failure.outcome(),
+            new UnsentInstruction(status.index(), instructionId, failure.missedRegionIndexes())));
+    if (failure.outcome() == Outcome.UNSENT) {
       unsentIndexes
           .headSet(events.getExpiredIndex())
           .removeIf(index -> events.findStatus(index).isEmpty());

@@ -346,7 +346,8 @@ public final class FleetRoutes {
           .put("shortfall_w", region.shortfallWatts())
           .put("excess_w", region.excessWatts())
           .put("metered_w", region.meteredWatts())
-          .put("reporting_count", region.reportingCount());
+          .put("reporting_count", region.reportingCount())
+          .set("delivery", OutcomeFormatter.formatDelivery(region.delivery()));
     }
     return body;
   }

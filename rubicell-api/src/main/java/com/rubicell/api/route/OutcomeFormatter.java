@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ApiException;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SigningKey;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.IdTable;
@@ -108,6 +109,9 @@ public final class OutcomeFormatter {
           .put("entry_hash", acceptance.entryHash().toHex())
           .setAll(ScheduleFormatter.formatChange(acceptance.change(), reply.ids()));
     }
+    if (reply.unsentIndexes().contains(status.index())) {
+      json.put("unsent", true);
+    }
     switch (status.event()) {
       case DispatchEvent.InstructionAccepted accepted -> {
         json.put("start_at", formatTime(accepted.startMillis()))
@@ -121,18 +125,7 @@ public final class OutcomeFormatter {
             "regions", ScheduleFormatter.formatRegions(accepted.getRegionIndexes(), reply.ids()));
         json.setAll(
             ScheduleFormatter.formatState(status.spans(), accepted.getSpan().endMillis(), reply));
-        if (reply.unsentIndexes().contains(status.index())) {
-          json.put("unsent", true);
-        }
-        var delivery = status.delivery();
-        json.putObject("delivery")
-            .put("applied", delivery.applied())
-            .put("superseded", delivery.superseded())
-            .put("undelivered", delivery.undelivered())
-            .put("unconfirmed", delivery.unconfirmed())
-            .put("idle", delivery.idle())
-            .put("continued", delivery.continued())
-            .put("pending", delivery.pending());
+        json.set("delivery", formatDelivery(status.delivery()));
       }
       case DispatchEvent.CancellationAccepted accepted ->
           json.put("cancel", accepted.targetId())
@@ -211,5 +204,16 @@ public final class OutcomeFormatter {
           422;
       case NO_QUORUM, OVERLOADED -> 503;
     };
+  }
+
+  static ObjectNode formatDelivery(DeliveryCounts delivery) {
+    return JsonNodeFactory.instance.objectNode()
+        .put("applied", delivery.applied())
+        .put("superseded", delivery.superseded())
+        .put("undelivered", delivery.undelivered())
+        .put("unconfirmed", delivery.unconfirmed())
+        .put("idle", delivery.idle())
+        .put("continued", delivery.continued())
+        .put("pending", delivery.pending());
   }
 }

@@ -5,6 +5,7 @@ import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.StateMachine;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.leader.DeliveryHost;
+import com.rubicell.dispatch.delivery.leader.OpenDelivery;
 import com.rubicell.dispatch.delivery.leader.RegionSetpoints;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
@@ -242,7 +243,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   }
 
   @Override
-  public void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record) {}
+  public void handleDeliveryRecord(OpenDelivery delivery, SparseDeliveryEntry.Region record) {}
 
   @Override
   public void addClosedDelivery(long instructionIndex, DeliveryCounts counts) {

@@ -374,7 +374,8 @@ public final class QueryProcessor {
         shortfallWatts,
         errorWatts + shortfallWatts,
         telemetry.meteredWatts(),
-        telemetry.reportingBatteryCount());
+        telemetry.reportingBatteryCount(),
+        delivery.countLatestSetpoints(regionIndex));
   }
 
   private RegionCapacity computeCapacity(int regionIndex, DispatchRequest.GetFleet query) {

@@ -163,6 +163,7 @@ public sealed interface DispatchReply
    * @param shortfallWatts the part of {@code instructedWatts} that is not being delivered
    * @param excessWatts the output beyond {@code instructedWatts}, or against it
    * @param meteredWatts the sum of the latest readings of {@code reportingCount} batteries
+   * @param delivery the outcomes of the region's latest setpoints, one for each battery
    */
   record RegionStatus(
       String regionId,
@@ -180,7 +181,8 @@ public sealed interface DispatchReply
       long shortfallWatts,
       @Since(6) long excessWatts,
       long meteredWatts,
-      int reportingCount) {
+      int reportingCount,
+      @Since(6) DeliveryCounts delivery) {
     public int countBatteries() {
       return availableCount
           + offlineCount

@@ -102,7 +102,7 @@ public final class DeliveryCoordinator {
             .mapToObj(regionIndex -> (BitSet) host.getVacatedOffsets(regionIndex).clone())
             .toList();
     invalidateBatteries(fleetChange.get(), /* endsSession= */ true);
-    ledger.closeDepartedSetpoints(formerVacatedOffsets);
+    ledger.recordDepartures(formerVacatedOffsets);
   }
 
   public void applyRegistration(GatewayRegistration registration) {
@@ -173,6 +173,11 @@ public final class DeliveryCoordinator {
     return ledger.countOpenSetpoints(instructionIndex);
   }
 
+  /** Counts the outcomes of the region's latest setpoints, which may have ended. */
+  public DeliveryCounts countLatestSetpoints(int regionIndex) {
+    return ledger.countLatestSetpoints(regionIndex);
+  }
+
   /** Returns one element for each region, by region index, on the leader; otherwise none. */
   public List<RegionTelemetry> getRegionTelemetry() {
     return leader == null
@@ -224,7 +229,8 @@ public final class DeliveryCoordinator {
         0,
         feedState.getFleetChangeIndex(),
         barrier.getRegisteredGateways(),
-        ledger.getOpenDeliveries());
+        ledger.getOpenDeliveries(),
+ ledger.getLastClosedDeliveries());
   }
 
   /**

@@ -36,8 +36,8 @@ public interface DeliveryHost {
   /** Returns the offsets whose batteries have moved or retired, without copying. */
   BitSet getVacatedOffsets(int regionIndex);
 
-  /** Receives each provisional or final record of the instruction's setpoints. */
-  void handleDeliveryRecord(long instructionIndex, SparseDeliveryEntry.Region record);
+  /** Receives each provisional or final record of {@code delivery}. */
+  void handleDeliveryRecord(OpenDelivery delivery, SparseDeliveryEntry.Region record);
 
   /** Adds the final counts of one region of the instruction, or of one of its re-splits. */
   void addClosedDelivery(long instructionIndex, DeliveryCounts counts);

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import com.rubicell.dispatch.delivery.leader.DeliverySnapshot.ClosedDelivery;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.model.dispatch.RegionDelivery;
@@ -19,6 +20,9 @@ final class DeliveryLedger {
   private final DeliveryHost host;
   private final NavigableMap<DeliveryKey, OpenDelivery> deliveries = new TreeMap<>();
 
+  /** The closed delivery with the highest index in each region. */
+  private final Map<Integer, ClosedDelivery> closedByRegion = new TreeMap<>();
+
   DeliveryLedger(DeliveryHost host) {
     this.host = host;
   }
@@ -33,18 +37,7 @@ final class DeliveryLedger {
     if (lower != null
         && lower.getKey().regionIndex() == key.regionIndex()
         && timeMillis < lower.getValue().finishMillis()) {
-      OpenDelivery previous = lower.getValue();
-      putDelivery(
-          new OpenDelivery(
-              previous.key(),
-              previous.instructionIndex(),
-              previous.batteryCount(),
-              timeMillis,
-              true,
-              previous.applied(),
-              previous.unconfirmed(),
-              previous.idle(),
-              previous.continued()));
+      putDelivery(lower.getValue().supersedeAt(timeMillis));
     }
     putDelivery(
         new OpenDelivery(
@@ -56,7 +49,8 @@ final class DeliveryLedger {
             EMPTY_BITMAP,
             EMPTY_BITMAP,
             EMPTY_BITMAP,
-            EMPTY_BITMAP));
+            EMPTY_BITMAP,
+EMPTY_BITMAP));
   }
 
   void applyDelivery(SparseDeliveryEntry.Region region) {
@@ -66,74 +60,51 @@ final class DeliveryLedger {
     if (open == null) {
       return;
     }
-    host.handleDeliveryRecord(open.instructionIndex(), region);
+    host.handleDeliveryRecord(open, region);
+    OpenDelivery updated = open.withOutcomes(region);
     if (!delivery.closed()) {
-      putDelivery(
-          new OpenDelivery(
-              open.key(),
-              open.instructionIndex(),
-              open.batteryCount(),
-              open.finishMillis(),
-              open.isSuperseded(),
-              delivery.applied(),
-              delivery.unconfirmed(),
-              region.idle(),
-              region.continued()));
+      putDelivery(updated);
       return;
     }
-    int applied = countBits(delivery.applied());
-    int superseded = countBits(delivery.superseded());
-    int unconfirmed = countBits(delivery.unconfirmed());
-    int idle = countBits(region.idle());
-    int continued = countBits(region.continued());
-    BitSet vacatedOffsets =
-        selectVacatedOffsets(
-            open,
-            List.of(
-                delivery.applied(),
-                delivery.superseded(),
-                delivery.unconfirmed(),
-                region.idle(),
-                region.continued()));
-    int setpointCount = open.batteryCount() - vacatedOffsets.cardinality();
-    int undelivered = setpointCount - applied - superseded - unconfirmed - idle - continued;
-    host.addClosedDelivery(
-        open.instructionIndex(),
-        new DeliveryCounts(applied, superseded, undelivered, unconfirmed, 0, idle, continued));
+    DeliveryCounts counts = countFinalOutcomes(updated, delivery.superseded());
+    host.addClosedDelivery(open.instructionIndex(), counts);
+    putClosedDelivery(new ClosedDelivery(open.key(), counts));
   }
 
   /**
-   * Counts as undelivered the open setpoints of unreachable batteries that have just left their
-   * regions. Later, their offsets cannot be told from those that were vacated before the entry.
+   * Records which batteries have just left their regions. They have setpoints in the open
+   * deliveries, unlike those that left earlier.
    *
    * @param formerVacatedOffsets the vacated offsets before those departures, by region index
    */
-  void closeDepartedSetpoints(List<BitSet> formerVacatedOffsets) {
-    for (OpenDelivery open : deliveries.values()) {
-      int regionIndex = open.key().regionIndex();
-      BitSet offsets = selectVacatedOffsets(open);
-      offsets.andNot(formerVacatedOffsets.get(regionIndex));
-      offsets.andNot(host.getReachableOffsets(regionIndex));
-      if (!offsets.isEmpty()) {
-        host.addClosedDelivery(
-            open.instructionIndex(), new DeliveryCounts(0, 0, offsets.cardinality(), 0, 0, 0, 0));
-      }
-    }
+  void recordDepartures(List<BitSet> formerVacatedOffsets) {
+    deliveries.replaceAll(
+        (key, open) -> {
+          BitSet offsets = host.getVacatedOffsets(key.regionIndex()).get(0, open.batteryCount());
+          offsets.andNot(formerVacatedOffsets.get(key.regionIndex()));
+          offsets.or(BitSet.valueOf(open.departed()));
+          return open.withDeparted(offsets.toByteArray());
+        });
   }
 
   DeliveryCounts countOpenSetpoints(long instructionIndex) {
-    DeliveryCounts counts = DeliveryCounts.ZERO;
-    for (OpenDelivery open : deliveries.values()) {
-      if (open.instructionIndex() == instructionIndex) {
-        int applied = countBits(open.applied());
-        int idle = countBits(open.idle());
-        int continued = countBits(open.continued());
-        int setpointCount = open.batteryCount() - selectVacatedOffsets(open).cardinality();
-        int pending = setpointCount - applied - idle - continued;
-        counts = counts.add(new DeliveryCounts(applied, 0, 0, 0, pending, idle, continued));
-      }
+    return deliveries.values().stream()
+        .filter(open -> open.instructionIndex() == instructionIndex)
+        .map(this::countProvisionalOutcomes)
+        .reduce(DeliveryCounts.ZERO, DeliveryCounts::add);
+  }
+
+  /** Counts the region's latest setpoints, so each battery counts once. */
+  DeliveryCounts countLatestSetpoints(int regionIndex) {
+    Map.Entry<DeliveryKey, OpenDelivery> open =
+        deliveries.floorEntry(new DeliveryKey(regionIndex, Long.MAX_VALUE));
+    ClosedDelivery closed = closedByRegion.get(regionIndex);
+    if (open != null
+        && open.getKey().regionIndex() == regionIndex
+        && (closed == null || closed.key().compareTo(open.getKey()) < 0)) {
+      return countProvisionalOutcomes(open.getValue());
     }
-    return counts;
+    return closed == null ? DeliveryCounts.ZERO : closed.counts();
   }
 
   /** Returns, by region, the index below which every delivery is closed. */
@@ -154,23 +125,72 @@ final class DeliveryLedger {
     return List.copyOf(deliveries.values());
   }
 
+  List<ClosedDelivery> getLastClosedDeliveries() {
+    return List.copyOf(closedByRegion.values());
+  }
+
   void restoreSnapshot(DeliverySnapshot snapshot) {
     deliveries.clear();
     snapshot.openDeliveries().forEach(this::putDelivery);
+    closedByRegion.clear();
+    snapshot.lastClosedDeliveries().forEach(this::putClosedDelivery);
   }
 
-  private BitSet selectVacatedOffsets(OpenDelivery open) {
-    return selectVacatedOffsets(
-        open, List.of(open.applied(), open.unconfirmed(), open.idle(), open.continued()));
+  /** A departed battery's setpoint is undelivered, unless a later record says otherwise. */
+  private DeliveryCounts countProvisionalOutcomes(OpenDelivery open) {
+    int applied = countBits(open.applied());
+    int idle = countBits(open.idle());
+    int continued = countBits(open.continued());
+    BitSet departed = removeConfirmedOffsets(BitSet.valueOf(open.departed()), open);
+    departed.andNot(BitSet.valueOf(open.unconfirmed()));
+    int undelivered = departed.cardinality();
+    int setpointCount = open.batteryCount() - selectUnusedOffsets(open).cardinality();
+    int pending = setpointCount - applied - idle - continued - undelivered;
+    return new DeliveryCounts(applied, 0, undelivered, 0, pending, idle, continued);
   }
 
-  /** Returns the vacated offsets of {@code open} that are in none of {@code outcomeBitmaps}. */
-  private BitSet selectVacatedOffsets(OpenDelivery open, List<byte[]> outcomeBitmaps) {
+  private DeliveryCounts countFinalOutcomes(OpenDelivery closed, byte[] supersededBitmap) {
+    BitSet unusedOffsets = selectUnusedOffsets(closed);
+    int applied = countBits(closed.applied());
+    int idle = countBits(closed.idle());
+    int continued = countBits(closed.continued());
+    int superseded = countBitsExcept(supersededBitmap, unusedOffsets);
+    int unconfirmed = countBitsExcept(closed.unconfirmed(), unusedOffsets);
+    int setpointCount = closed.batteryCount() - unusedOffsets.cardinality();
+    int undelivered = setpointCount - applied - superseded - unconfirmed - idle - continued;
+    return new DeliveryCounts(applied, superseded, undelivered, unconfirmed, 0, idle, continued);
+  }
+
+  /**
+   * Returns the offsets that were vacated before the entry. A snapshot before format version 6
+   * lacks the later departures, which then count only if they were confirmed.
+   */
+  private BitSet selectUnusedOffsets(OpenDelivery open) {
     BitSet offsets = host.getVacatedOffsets(open.key().regionIndex()).get(0, open.batteryCount());
+    offsets.andNot(BitSet.valueOf(open.departed()));
+    return removeConfirmedOffsets(offsets, open);
+  }
+
+  private static BitSet removeConfirmedOffsets(BitSet offsets, OpenDelivery open) {
     if (!offsets.isEmpty()) {
-      outcomeBitmaps.forEach(bitmap -> offsets.andNot(BitSet.valueOf(bitmap)));
+      for (byte[] bitmap : List.of(open.applied(), open.idle(), open.continued())) {
+        offsets.andNot(BitSet.valueOf(bitmap));
+      }
     }
     return offsets;
+  }
+
+  private void putClosedDelivery(ClosedDelivery closed) {
+    closedByRegion.merge(
+        closed.key().regionIndex(),
+        closed,
+        (previous, _) -> previous.key().compareTo(closed.key()) > 0 ? previous : closed);
+  }
+
+  private static int countBitsExcept(byte[] bitmap, BitSet excludedOffsets) {
+    BitSet offsets = BitSet.valueOf(bitmap);
+    offsets.andNot(excludedOffsets);
+    return offsets.cardinality();
   }
 
   private void putDelivery(OpenDelivery delivery) {

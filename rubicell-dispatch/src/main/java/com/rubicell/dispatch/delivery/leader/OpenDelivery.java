@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.Since;
 
 /**
@@ -9,6 +10,7 @@ import com.rubicell.protocol.Since;
  * @param finishMillis the journal time at which the setpoints end or were superseded
  * @param isSuperseded whether newer setpoints replaced these before their end
  * @param applied the last journaled bitmap of applied setpoints, and likewise the others
+ * @param departed the bitmap of the offsets that batteries have left since the entry
  */
 public record OpenDelivery(
     DeliveryKey key,
@@ -19,4 +21,17 @@ public record OpenDelivery(
     byte[] applied,
     byte[] unconfirmed,
     @Since(2) byte[] idle,
-    @Since(2) byte[] continued) {}
+    @Since(2) byte[] continued,
+    @Since(6) byte[] departed) {
+  OpenDelivery supersedeAt(long timeMillis) {
+    return new OpenDelivery(key, instructionIndex, batteryCount, timeMillis, true, applied, unconfirmed, idle, continued, departed);
+  }
+
+  OpenDelivery withOutcomes(SparseDeliveryEntry.Region record) {
+    return new OpenDelivery(key, instructionIndex, batteryCount, finishMillis, isSuperseded, record.delivery().applied(), record.delivery().unconfirmed(), record.idle(), record.continued(), departed);
+  }
+
+  OpenDelivery withDeparted(byte[] bitmap) {
+    return new OpenDelivery(key, instructionIndex, batteryCount, finishMillis, isSuperseded, applied, unconfirmed, idle, continued, bitmap);
+  }
+}

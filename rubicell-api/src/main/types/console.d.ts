@@ -80,6 +80,8 @@ type Notice = { index: number; time: string } & (
 );
 
 interface Outcome {
+  /** Added by the page, to the instruction in force in the selected region. */
+  regionDelivery?: Delivery;
   index: number;
   time: string;
   instruction_id: string;

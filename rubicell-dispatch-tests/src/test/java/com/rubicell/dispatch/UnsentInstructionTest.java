@@ -389,7 +389,13 @@ class UnsentInstructionTest {
     assertTrue(inverters.getFirst().state.getPowerWatts(fixture.getUptimeMillis()) > 0);
     fixture.runForMillis(60_000);
 
-    var event = fixture.listEvents().stream().map(DispatchReply.EventStatus::event).filter(DispatchEvent.InstructionsPartlyUnsent.class::isInstance).map(DispatchEvent.InstructionsPartlyUnsent.class::cast).toList().getLast();
+    var event =
+        fixture.listEvents().stream()
+            .map(DispatchReply.EventStatus::event)
+            .filter(DispatchEvent.InstructionsPartlyUnsent.class::isInstance)
+            .map(DispatchEvent.InstructionsPartlyUnsent.class::cast)
+            .toList()
+            .getLast();
     assertEquals("cease", event.instructions().getFirst().instructionId());
     assertArrayEquals(new int[] {2}, event.instructions().getFirst().regionIndexes());
   }
@@ -425,7 +431,8 @@ class UnsentInstructionTest {
     for (int index = 0; index < 100; index++) {
       var _ =
           fixture.startSubmission(
-              fixture.createRequest("stream-" + index, 1_000 + index % 3, "north"), Optional.empty());
+              fixture.createRequest("stream-" + index, 1_000 + index % 3, "north"),
+              Optional.empty());
       fixture.runForMillis(index % 10 == 0 ? 500 : 2);
     }
     fixture.runForMillis(10_000);

@@ -40,7 +40,8 @@ class VacatedOffsetTest {
     fixture.dispatchNow("first", 20, 30_000, "north");
     cluster.runForMillis(2_000);
     fixture.dispatchNow("second", 5, 40_000, "north");
-    assertEquals(new DeliveryCounts(0, 0, 0, 0, 8, 0, 0), cluster.listRegions().getFirst().delivery());
+    assertEquals(
+        new DeliveryCounts(0, 0, 0, 0, 8, 0, 0), cluster.listRegions().getFirst().delivery());
     cluster.runForMillis(10_000);
 
     DeliveryCounts counts = cluster.listRegions().getFirst().delivery();

@@ -125,7 +125,8 @@ final class InstructionApplier {
           stop);
       state
           .getUnsent()
-          .addCancellationStop(state.getSchedule().findAssignment(stop.regionIndex()).orElseThrow());
+          .addCancellationStop(
+              state.getSchedule().findAssignment(stop.regionIndex()).orElseThrow());
     }
     addEvent(
         header,

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that is final.
  */
 final class InstructionProgress {
-  /** In a burst, a region's instructions may be delayed or skipped for this long without a fault. */
+  /**
+   * In a burst, a region's instructions may be delayed or skipped for this long without a fault.
+   */
   static final long MAX_DELAY_MILLIS = 3_000;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -241,7 +243,7 @@ final class InstructionProgress {
                       && evidence.powerMillis() - MAX_DELAY_MILLIS
                           > Math.max(ended.powerMillis(), acceptanceMillis)
                   : gaps.extendGap(regionIndex, ended.span()) >= MAX_DELAY_MILLIS
- || ended.span().endMillis() - ended.span().startMillis() >= minSpanMillis;
+                      || ended.span().endMillis() - ended.span().startMillis() >= minSpanMillis;
           if (isMissed) {
             missedSpans.add(ended);
           }

@@ -26,13 +26,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Reports the accepted instructions and cancellations that ended without reaching their batteries, on every replica.
+ * Reports the accepted instructions and cancellations that ended without reaching their batteries,
+ * on every replica.
  */
 public final class UnsentInstructions {
   record Report(Outcome outcome, UnsentInstruction instruction) {}
 
   record Snapshot(
-      List<InstructionProgress.Snapshot> progress, List<Report> reports, List<Long> unsentIndexes,
+      List<InstructionProgress.Snapshot> progress,
+      List<Report> reports,
+      List<Long> unsentIndexes,
       @Since(6) List<DeliveryGaps.Gap> gaps) {
     static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
   }
@@ -102,7 +105,7 @@ public final class UnsentInstructions {
             .toList(),
         List.copyOf(reports),
         List.copyOf(unsentIndexes),
- gaps.captureSnapshot());
+        gaps.captureSnapshot());
   }
 
   /** Ignores the stops that carry an instruction's index after its span. */

@@ -68,6 +68,7 @@ final class ConsoleFieldTest {
     browser.waitForText("#metrics .metric:nth-child(1):has(.warning)", "Instructed\\s+80 kW");
     browser.waitForText("#metrics .metric:nth-child(2):has(.warning)", "Metered");
     browser.waitForText("#metrics .metric:nth-child(2):has(.accent)", "Metered\\s+[78]\\d");
+    browser.waitForText("#instructions", "active\\s+\\d+ confirmed, \\d+ idle of \\d+ batteries");
 
     browser.clickText("control-room", "Cease north");
     browser.submitCease();

@@ -207,7 +207,8 @@ public final class OutcomeFormatter {
   }
 
   static ObjectNode formatDelivery(DeliveryCounts delivery) {
-    return JsonNodeFactory.instance.objectNode()
+    return JsonNodeFactory.instance
+        .objectNode()
         .put("applied", delivery.applied())
         .put("superseded", delivery.superseded())
         .put("undelivered", delivery.undelivered())

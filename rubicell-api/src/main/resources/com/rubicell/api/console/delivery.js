@@ -17,6 +17,22 @@ export function countSetpoints(delivery) {
   return sumValues(Object.values(delivery), (count) => count);
 }
 
+/** @param {Delivery} delivery */
+function listGroups(delivery) {
+  return DELIVERY_GROUPS.map(([label, className, states]) => ({
+    label,
+    className,
+    count: sumValues(states, (state) => delivery[state]),
+  })).filter(({ count }) => count > 0);
+}
+
+/** @param {Delivery} delivery of one region's latest setpoints, so each battery counts once */
+export function renderBatteryCounts(delivery) {
+  const groups = [...listGroups(delivery), { label: "idle", count: delivery.idle }];
+  const counts = groups.map(({ label, count }) => `${formatCount(count)} ${label}`);
+  return `${counts.join(", ")} of ${formatCount(countSetpoints(delivery))} batteries`;
+}
+
 /**
  * Shows shares, because each re-split counts every battery again. An idle battery needed no
  * setpoint, so it is in no share.
@@ -27,11 +43,7 @@ export function renderDelivery(delivery) {
   if (totalCount === 0) {
     return delivery.idle > 0 ? "all batteries were idle" : "no setpoints";
   }
-  const groups = DELIVERY_GROUPS.map(([label, className, states]) => ({
-    label,
-    className,
-    count: sumValues(states, (state) => delivery[state]),
-  })).filter(({ count }) => count > 0);
+  const groups = listGroups(delivery);
   const counts = Object.entries(delivery)
     .filter(([, count]) => count > 0)
     .map(([state, count]) => `${formatCount(count)} ${state}`);

@@ -1,7 +1,7 @@
 /** The list of recent outcomes, and the search for one by id. */
 
 import { ApiError, describeError, fetchJson } from "./api.js";
-import { renderDelivery } from "./delivery.js";
+import { renderBatteryCounts, renderDelivery } from "./delivery.js";
 import {
   createSpan,
   createWarningBadge,
@@ -117,7 +117,12 @@ export async function refreshOutcomes(sampledOutcomes, history, region, journalM
     const outcomes = instructionId
       ? [await fetchJson(`/v1/instructions/${encodeURIComponent(instructionId)}`, signal)]
       : listedOutcomes[refusalsCheckbox.checked ? "refusals" : "latestOutcomes"].filter(isInScope);
-    table.setRows(outcomes.map((outcome) => restrictToRegion(outcome, journalMillis)));
+    table.setRows(
+      outcomes.map((outcome) => ({
+        ...restrictToRegion(outcome, journalMillis),
+        regionDelivery: region?.instruction_index === outcome.index ? region.delivery : undefined,
+      })),
+    );
   } catch (error) {
     if (!(error instanceof ApiError)) {
       throw error;
@@ -187,12 +192,23 @@ function renderState({ reason, state, unsent, delivery, peak_power_w: peakWatts 
 }
 
 /** @param {Outcome} outcome */
-function renderProgress({ detail, cancel, state, spans = [], delivery, regions = [] }) {
+function renderProgress({
+  detail,
+  cancel,
+  state,
+  spans = [],
+  delivery,
+  regionDelivery,
+  regions = [],
+}) {
   if (delivery === undefined) {
     return detail ?? `cancels ${cancel}`;
   }
   if (spans.length === 0) {
     return "never in force";
+  }
+  if (regionDelivery && state === "active") {
+    return renderBatteryCounts(regionDelivery);
   }
   return state === "scheduled"
     ? `starts ${formatDateTime(Math.min(...spans.map((span) => Date.parse(span.start_at))))}`

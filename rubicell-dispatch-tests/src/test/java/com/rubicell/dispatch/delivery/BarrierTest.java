@@ -173,7 +173,9 @@ final class BarrierTest {
   @Test
   void restoredReplicaWaitsForGatewaysThatItsSnapshotOmits() {
     assertWaitsOneWindow(
-        barrier -> barrier.restoreSnapshot(new DeliverySnapshot(7, 0, 0, List.of(), List.of(), List.of())));
+        barrier ->
+            barrier.restoreSnapshot(
+                new DeliverySnapshot(7, 0, 0, List.of(), List.of(), List.of())));
   }
 
   @Test

@@ -230,7 +230,7 @@ public final class DeliveryCoordinator {
         feedState.getFleetChangeIndex(),
         barrier.getRegisteredGateways(),
         ledger.getOpenDeliveries(),
- ledger.getLastClosedDeliveries());
+        ledger.getLastClosedDeliveries());
   }
 
   /**

@@ -50,7 +50,7 @@ final class DeliveryLedger {
             EMPTY_BITMAP,
             EMPTY_BITMAP,
             EMPTY_BITMAP,
-EMPTY_BITMAP));
+            EMPTY_BITMAP));
   }
 
   void applyDelivery(SparseDeliveryEntry.Region region) {

@@ -24,14 +24,44 @@ public record OpenDelivery(
     @Since(2) byte[] continued,
     @Since(6) byte[] departed) {
   OpenDelivery supersedeAt(long timeMillis) {
-    return new OpenDelivery(key, instructionIndex, batteryCount, timeMillis, true, applied, unconfirmed, idle, continued, departed);
+    return new OpenDelivery(
+        key,
+        instructionIndex,
+        batteryCount,
+        timeMillis,
+        true,
+        applied,
+        unconfirmed,
+        idle,
+        continued,
+        departed);
   }
 
   OpenDelivery withOutcomes(SparseDeliveryEntry.Region record) {
-    return new OpenDelivery(key, instructionIndex, batteryCount, finishMillis, isSuperseded, record.delivery().applied(), record.delivery().unconfirmed(), record.idle(), record.continued(), departed);
+    return new OpenDelivery(
+        key,
+        instructionIndex,
+        batteryCount,
+        finishMillis,
+        isSuperseded,
+        record.delivery().applied(),
+        record.delivery().unconfirmed(),
+        record.idle(),
+        record.continued(),
+        departed);
   }
 
   OpenDelivery withDeparted(byte[] bitmap) {
-    return new OpenDelivery(key, instructionIndex, batteryCount, finishMillis, isSuperseded, applied, unconfirmed, idle, continued, bitmap);
+    return new OpenDelivery(
+        key,
+        instructionIndex,
+        batteryCount,
+        finishMillis,
+        isSuperseded,
+        applied,
+        unconfirmed,
+        idle,
+        continued,
+        bitmap);
   }
 }

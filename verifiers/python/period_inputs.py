@@ -98,13 +98,13 @@ class PeriodInputs:
             if battery_index >= battery_count or shards[battery_index] != shard:
                 battery = self.registry.get_battery(battery_index)
                 require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
-            changes = [(new_energy, new_instruction, 1)]
+            changes: tuple[tuple[int, int, int], ...] = ((new_energy, new_instruction, 1),)
             masks, bit = totals.counted_masks[second >> 3], 1 << (second & 7)
             if masks[battery_index] & bit:
                 self.duplicate_count += 1
                 if is_early or (battery_index, second) not in self._early_readings:
                     continue
-                changes.append((*self._early_readings.pop((battery_index, second)), -1))
+                changes += ((*self._early_readings.pop((battery_index, second)), -1),)
             elif is_early:
                 self._early_readings[battery_index, second] = new_energy, new_instruction
             masks[battery_index] |= bit

@@ -130,8 +130,12 @@ class Battery:
     def is_eligible(self, second: int, energy_j: int, allowance_j: int) -> bool:
         """Return whether a reading for that Unix second can be delivered energy, from version 2 on."""
         charge_w, discharge_w = self.get_rating(second) if self.rating_changes else self.rating
-        rating_w = discharge_w if energy_j > 0 else charge_w
-        return self.is_enrolled(second) and 100 * (abs(energy_j) - allowance_j) <= 110 * rating_w
+        return (
+            self.expected_count > 0
+            and second >= self.eligible_from_s
+            and -110 * charge_w <= 100 * (energy_j + allowance_j)
+            and 100 * (energy_j - allowance_j) <= 110 * discharge_w
+        )
 
 
 def _read_rating(reader: RecordReader) -> tuple[int, int]:

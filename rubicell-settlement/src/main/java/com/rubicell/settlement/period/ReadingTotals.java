@@ -261,9 +261,9 @@ public final class ReadingTotals {
     int runEnd = findRunEnd(batch, start, limit);
 
     int firstSecond = seconds[start];
-    int minSecond = Math.max(0, firstSecond - boundDistance(seconds, start, runEnd, -1));
+    int minSecond = Math.max(0, firstSecond - ColumnLoops.boundDistance(seconds, start, runEnd, -1));
     int maxSecond =
-        Math.min(periodSeconds - 1, firstSecond + boundDistance(seconds, start, runEnd, 1));
+        Math.min(periodSeconds - 1, firstSecond + ColumnLoops.boundDistance(seconds, start, runEnd, 1));
     boolean isAttributed =
         minSecond >= attribution.getStartSecond(line) && maxSecond < attribution.getEndSecond(line);
     boolean isUnattributed =
@@ -281,12 +281,12 @@ public final class ReadingTotals {
           countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
       long joules = addWords(batch, offset, end, region, minSecond, maxSecond);
       if (!isAttributed) {
-        addEnergies(batteries, energies, offset, end, unattributedJoules);
+        ColumnLoops.addEnergies(batteries, energies, offset, end, unattributedJoules);
       } else if (windowSums != null) {
         addAttributed(region, line, maxSecond, joules);
       } else {
         for (int second = minSecond; second < maxSecond; second++) {
-          long secondJoules = sumSecond(seconds, energies, offset, end, second);
+          long secondJoules = ColumnLoops.sumSecond(seconds, energies, offset, end, second);
           addAttributed(region, line, second, secondJoules);
           joules -= secondJoules;
         }
@@ -311,8 +311,8 @@ public final class ReadingTotals {
       hasOneTarget &= wordsByRunSecond[second - minSecond] == wordsByRunSecond[0];
     }
     return hasOneTarget
-        ? addToWords(batteries, energies, start, end, wordsByRunSecond[0])
-        : addToWordsBySecond(batteries, seconds, energies, start, end, minSecond, wordsByRunSecond);
+        ? ColumnLoops.addToWords(batteries, energies, start, end, wordsByRunSecond[0])
+        : ColumnLoops.addToWordsBySecond(batteries, seconds, energies, start, end, minSecond, wordsByRunSecond);
   }
 
   private long[] selectWords(int region, int second) {
@@ -420,83 +420,10 @@ public final class ReadingTotals {
     while (offset < limit && batteries[offset] < keys.length && keys[batteries[offset]] == key) {
       offset =
           batch.hasAscendingBatteries()
-              ? findFirstAtLeast(batteries, offset, limit, fleet.keyRunEnds()[batteries[offset]])
+              ? ColumnLoops.findFirstAtLeast(batteries, offset, limit, fleet.keyRunEnds()[batteries[offset]])
               : offset + 1;
     }
     return offset;
-  }
-
-  /** Searches ascending {@code batteries}, of which the first is below {@code minimum}. */
-  private static int findFirstAtLeast(int[] batteries, int start, int limit, int minimum) {
-    if (batteries[limit - 1] < minimum) {
-      return limit;
-    }
-    int low = start;
-    for (int length = limit - start; length > 1; length -= length >>> 1) {
-      int middle = low + (length >>> 1);
-      low = batteries[middle] < minimum ? middle : low;
-    }
-    return low + 1;
-  }
-
-  /**
-   * Returns an upper bound, below twice the maximum, of the seconds' distance from the first in
-   * {@code direction}.
-   */
-  private static int boundDistance(int[] seconds, int start, int end, int direction) {
-    int firstSecond = seconds[start];
-    int distanceBits = 0;
-    for (int offset = start; offset < end; offset++) {
-      int distance = (seconds[offset] - firstSecond) * direction;
-      distanceBits |= distance & ~(distance >> 31);
-    }
-    return distanceBits;
-  }
-
-  /** Returns the sum of the energies. */
-  private static long addToWords(
-      int[] batteries, int[] energies, int start, int end, long[] words) {
-    long sum = 0;
-    for (int offset = start; offset < end; offset++) {
-      long joules = energies[offset];
-      words[batteries[offset]] += ReadingWord.encodeReading(joules);
-      sum += joules;
-    }
-    return sum;
-  }
-
-  private static long addToWordsBySecond(
-      int[] batteries,
-      int[] seconds,
-      int[] energies,
-      int start,
-      int end,
-      int minSecond,
-      long[][] wordsBySecond) {
-    long sum = 0;
-    for (int offset = start; offset < end; offset++) {
-      long joules = energies[offset];
-      wordsBySecond[seconds[offset] - minSecond][batteries[offset]] +=
-          ReadingWord.encodeReading(joules);
-      sum += joules;
-    }
-    return sum;
-  }
-
-  private static long sumSecond(int[] seconds, int[] energies, int start, int end, int second) {
-    long joules = 0;
-    for (int offset = start; offset < end; offset++) {
-      int equalityMask = ((seconds[offset] ^ second) - 1) >> 31;
-      joules += energies[offset] & equalityMask;
-    }
-    return joules;
-  }
-
-  private static void addEnergies(
-      int[] batteries, int[] energies, int start, int end, long[] joulesByBattery) {
-    for (int offset = start; offset < end; offset++) {
-      joulesByBattery[batteries[offset]] += energies[offset];
-    }
   }
 
   private void checkEnrolment(int shard, int batteryIndex, int offset) {

@@ -146,13 +146,14 @@ public final class HouseholdJournals {
     for (int battery = 0; battery < batteryCount; battery++) {
       int behaviour = output == Output.BASELINE ? -1 : random.nextInt(16);
       int stuckJoules = random.nextInt(-RATING_WATTS, RATING_WATTS);
-      int stepJoules = behaviour == 0 ? Ruleset.METER_STEP_JOULES : behaviour == 1 ? 3600 : 1;
+      int stepJoules =
+          behaviour == 0 || behaviour == 4 ? Ruleset.METER_STEP_JOULES : behaviour == 1 ? 3600 : 1;
       long totalJoules = 0;
       for (int second = 0; second < PERIOD_SECONDS; second++) {
         long joules =
             switch (behaviour) {
               case -1 -> baselineWatts / batteryCount + (battery % 2 == 0 ? 3000 : -3000);
-              case 2 -> stuckJoules;
+              case 2, 4 -> stuckJoules;
               case 3 ->
                   (long) Integer.signum(stuckJoules) * (RATING_WATTS + Ruleset.METER_STEP_JOULES);
               default -> levelBySecond[second] / batteryCount + random.nextInt(-300, 300);
@@ -170,7 +171,13 @@ public final class HouseholdJournals {
   private void writeReadings(List<Reading> readings, Arrival arrival) {
     var batches = new ArrayList<List<Reading>>();
     for (int i = 0; arrival == Arrival.IN_CORRECTIONS && i < CORRECTION_COUNT; i++) {
-      Reading first = readings.get(random.nextInt(readings.size()));
+      // A reading that holds a whole step changes the most when it is missing.
+      List<Reading> steps =
+          readings.stream()
+              .filter(reading -> Math.abs(reading.joules()) == Ruleset.METER_STEP_JOULES)
+              .toList();
+      List<Reading> candidates = steps.isEmpty() || random.nextBoolean() ? readings : steps;
+      Reading first = candidates.get(random.nextInt(candidates.size()));
       int secondCount = selectValue(0, 1, 1, 5, 30);
       List<Reading> late =
           readings.stream()

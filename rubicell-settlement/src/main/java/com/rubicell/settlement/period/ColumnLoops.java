@@ -32,8 +32,7 @@ final class ColumnLoops {
   }
 
   /** Returns the sum of the energies. */
-  static long addToWords(
-      int[] batteries, int[] energies, int start, int end, long[] words) {
+  static long addToWords(int[] batteries, int[] energies, int start, int end, long[] words) {
     long sum = 0;
     for (int offset = start; offset < end; offset++) {
       long joules = energies[offset];

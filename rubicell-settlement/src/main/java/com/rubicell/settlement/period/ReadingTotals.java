@@ -261,9 +261,11 @@ public final class ReadingTotals {
     int runEnd = findRunEnd(batch, start, limit);
 
     int firstSecond = seconds[start];
-    int minSecond = Math.max(0, firstSecond - ColumnLoops.boundDistance(seconds, start, runEnd, -1));
+    int minSecond =
+        Math.max(0, firstSecond - ColumnLoops.boundDistance(seconds, start, runEnd, -1));
     int maxSecond =
-        Math.min(periodSeconds - 1, firstSecond + ColumnLoops.boundDistance(seconds, start, runEnd, 1));
+        Math.min(
+            periodSeconds - 1, firstSecond + ColumnLoops.boundDistance(seconds, start, runEnd, 1));
     boolean isAttributed =
         minSecond >= attribution.getStartSecond(line) && maxSecond < attribution.getEndSecond(line);
     boolean isUnattributed =
@@ -312,7 +314,8 @@ public final class ReadingTotals {
     }
     return hasOneTarget
         ? ColumnLoops.addToWords(batteries, energies, start, end, wordsByRunSecond[0])
-        : ColumnLoops.addToWordsBySecond(batteries, seconds, energies, start, end, minSecond, wordsByRunSecond);
+        : ColumnLoops.addToWordsBySecond(
+            batteries, seconds, energies, start, end, minSecond, wordsByRunSecond);
   }
 
   private long[] selectWords(int region, int second) {
@@ -420,7 +423,8 @@ public final class ReadingTotals {
     while (offset < limit && batteries[offset] < keys.length && keys[batteries[offset]] == key) {
       offset =
           batch.hasAscendingBatteries()
-              ? ColumnLoops.findFirstAtLeast(batteries, offset, limit, fleet.keyRunEnds()[batteries[offset]])
+              ? ColumnLoops.findFirstAtLeast(
+                  batteries, offset, limit, fleet.keyRunEnds()[batteries[offset]])
               : offset + 1;
     }
     return offset;

@@ -11,7 +11,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Merges the gateways' delivery results into the bitmaps that the leader journals. */
 final class DeliveryCollector {
@@ -32,11 +34,18 @@ final class DeliveryCollector {
    */
   static final int MAX_ENTRY_BYTES = 2 << 20;
 
+  /**
+   * The setpoints that deregistered {@code gateways} may have sent. They count as unconfirmed until
+   * all of those have registered again, and so will report the true outcomes.
+   */
+  private record Assumption(Set<GatewayKey> gateways, BitSet offsets) {}
+
   private static final class Bitmaps {
     private final BitSet applied;
     private final BitSet unconfirmed;
     private final BitSet idle;
     private final BitSet continued;
+    private final List<Assumption> assumptions = new ArrayList<>();
     private long dueTick = Long.MAX_VALUE;
 
     private Bitmaps(OpenDelivery delivery) {
@@ -85,7 +94,7 @@ final class DeliveryCollector {
       PackedBitmap.addToBitmap(result.idleOffsets(), delivery.batteryCount(), bitmaps.idle);
       PackedBitmap.addToBitmap(
           result.continuedOffsets(), delivery.batteryCount(), bitmaps.continued);
-      bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
+      scheduleRecord(bitmaps);
     }
   }
 
@@ -96,11 +105,18 @@ final class DeliveryCollector {
    */
   List<SparseDeliveryEntry> abandonGateways(List<GatewayFeed> silentFeeds) {
     var recipients = new PossibleRecipients(silentFeeds);
+    var keys = new TreeSet<GatewayKey>();
+    silentFeeds.forEach(feed -> keys.add(feed.key));
     List<SparseDeliveryEntry> entries = new ArrayList<>();
     var records = new RecordList();
     for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
-      markUnconfirmed(delivery, recipients);
-      if (getBitmaps(delivery).dueTick != Long.MAX_VALUE) {
+      Bitmaps bitmaps = getBitmaps(delivery);
+      BitSet offsets = recipients.findOffsets(delivery);
+      offsets.andNot(bitmaps.applied);
+      if (!offsets.isEmpty()) {
+        bitmaps.assumptions.add(new Assumption(new TreeSet<>(keys), offsets));
+      }
+      if (!offsets.isEmpty() || bitmaps.dueTick != Long.MAX_VALUE) {
         records.addRecord(createRecord(delivery, false));
       }
       if (records.isFull()) {
@@ -110,6 +126,16 @@ final class DeliveryCollector {
     }
     records.createEntry().ifPresent(entries::add);
     return entries;
+  }
+
+  /** Call it once the gateway's registration is applied. Every leader then awaits its results. */
+  void withdrawAssumptions(GatewayKey key) {
+    for (Bitmaps bitmaps : bitmapsByKey.values()) {
+      bitmaps.assumptions.forEach(assumption -> assumption.gateways().remove(key));
+      if (bitmaps.assumptions.removeIf(assumption -> assumption.gateways().isEmpty())) {
+        scheduleRecord(bitmaps);
+      }
+    }
   }
 
   /** Returns the records that are due in this tick. The previous entry must have been applied. */
@@ -125,7 +151,7 @@ final class DeliveryCollector {
       if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
           || (finishedMillis >= 0
               && activeFeeds.stream().allMatch(feed -> feed.hasFinalResult(delivery.key())))) {
-        markUnconfirmed(delivery, recipients);
+        getBitmaps(delivery).unconfirmed.or(recipients.findOffsets(delivery));
         records.addRecord(createRecord(delivery, true));
         bitmapsByKey.remove(delivery.key());
       } else if (getBitmaps(delivery).dueTick <= tickCount) {
@@ -135,15 +161,8 @@ final class DeliveryCollector {
     return records.createEntry();
   }
 
-  private void markUnconfirmed(OpenDelivery delivery, PossibleRecipients recipients) {
-    Bitmaps bitmaps = getBitmaps(delivery);
-    BitSet added = recipients.findOffsets(delivery);
-    added.andNot(bitmaps.applied);
-    added.andNot(bitmaps.unconfirmed);
-    if (!added.isEmpty()) {
-      bitmaps.unconfirmed.or(added);
-      bitmaps.dueTick = tickCount;
-    }
+  private void scheduleRecord(Bitmaps bitmaps) {
+    bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
   }
 
   private SparseDeliveryEntry.Region createRecord(OpenDelivery delivery, boolean isClosed) {
@@ -155,12 +174,24 @@ final class DeliveryCollector {
       superseded =
           host.getReachableOffsets(delivery.key().regionIndex()).get(0, delivery.batteryCount());
     }
+    BitSet unconfirmed = bitmaps.unconfirmed;
+    BitSet continued = bitmaps.continued;
+    BitSet idle = bitmaps.idle;
+    if (!bitmaps.assumptions.isEmpty()) {
+      // The reported outcomes must outlast an assumption.
+      unconfirmed = (BitSet) unconfirmed.clone();
+      continued = (BitSet) continued.clone();
+      idle = (BitSet) idle.clone();
+      for (Assumption assumption : bitmaps.assumptions) {
+        unconfirmed.or(assumption.offsets());
+      }
+    }
     // A battery with several outcomes, from two gateways or two attempts, has the first in this
     // order.
     BitSet decided = new BitSet();
     for (BitSet outcome :
         List.of(
-            bitmaps.applied, bitmaps.unconfirmed, bitmaps.continued, bitmaps.idle, superseded)) {
+            bitmaps.applied, unconfirmed, continued, idle, superseded)) {
       outcome.andNot(decided);
       decided.or(outcome);
     }
@@ -170,10 +201,10 @@ final class DeliveryCollector {
             delivery.key().regionIndex(),
             isClosed,
             bitmaps.applied.toByteArray(),
-            bitmaps.unconfirmed.toByteArray(),
+            unconfirmed.toByteArray(),
             superseded.toByteArray());
     return new SparseDeliveryEntry.Region(
-        record, bitmaps.idle.toByteArray(), bitmaps.continued.toByteArray());
+        record, idle.toByteArray(), continued.toByteArray());
   }
 
   private Bitmaps getBitmaps(OpenDelivery delivery) {

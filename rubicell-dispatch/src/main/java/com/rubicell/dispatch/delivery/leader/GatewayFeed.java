@@ -253,12 +253,6 @@ final class GatewayFeed {
     return usableGrants.hasOutage();
   }
 
-  /** Returns whether the gateway lacks a usable grant, as it mostly has for 2 s. */
-  boolean isStalled() {
-    return usableGrants.getOutageMillis() >= DeliveryTiming.STALL_MILLIS
-        && usableGrants.isTimedOut();
-  }
-
   void sendGrant(GatewayUpdate.Grant grant) {
     if (isThrottled() && acknowledgedIndex < grantedIndex) {
       // An empty update makes the gateway report a gap if the previous one was lost.

@@ -1,0 +1,76 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The leader's answers and accounts while its only gateway cannot reach it. */
+class GatewayOutageTest {
+  private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
+
+  @Test
+  void idleBatteriesOfAGatewayThatReturnsAreIdle() {
+    fixture.importRows(DispatchFixture.createRows("west", 10), false);
+    for (int index = 0; index < 10; index++) {
+      fixture.connectInverter("west-" + index, new TestInverter());
+    }
+    fixture.runForMillis(6_000);
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "small", fixture.simulation.getTimeMillis(), List.of("west"), 0, 1_000, 5));
+    isolateGateway();
+    fixture.runForMillis(900);
+    fixture.simulation.getNetwork().unblockAllLinks();
+    fixture.runForMillis(8_000);
+
+    DeliveryCounts counts =
+        fixture.listEvents().stream()
+            .map(DispatchReply.EventStatus::delivery)
+            .reduce(DeliveryCounts.ZERO, DeliveryCounts::add);
+    assertEquals(0, counts.unconfirmed() + counts.pending(), counts::toString);
+    assertTrue(counts.idle() > 0, counts::toString);
+  }
+
+  /** The replicas run for a tenth of the time, so 3 s have fewer than ten ticks. */
+  @Test
+  void starvedLeaderRefusesPowerAfterTwoSecondsWithoutAGrant() {
+    DispatchFixture.Replica leader = fixture.awaitLeader();
+    isolateGateway();
+    for (int round = 0; round < 7; round++) {
+      fixture.getReplicas().forEach(replica -> replica.environment().pause());
+      fixture.runForMillis(390);
+      fixture.getReplicas().forEach(replica -> replica.environment().resume());
+      fixture.runForMillis(40);
+    }
+    assertEquals(leader, fixture.awaitLeader());
+
+    var outcome = fixture.submitRequest(fixture.createRequest("late", 1_000, "north"));
+    assertEquals(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        assertInstanceOf(DispatchReply.Refused.class, outcome).reason());
+  }
+
+  @Test
+  void singlePauseOfTheReplicasCausesNoRefusal() {
+    fixture.getReplicas().forEach(replica -> replica.environment().pause());
+    fixture.runForMillis(2_500);
+    fixture.getReplicas().forEach(replica -> replica.environment().resume());
+    fixture.simulation.runUntil(fixture.client::hasQuorum, Duration.ofSeconds(1));
+
+    fixture.requireAccepted(fixture.createRequest("next", 1_000, "north"));
+  }
+
+  private void isolateGateway() {
+    fixture.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+  }
+}

@@ -9,7 +9,6 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -74,9 +73,36 @@ class EnrolmentChangeTest {
             new long[] {55_000, 55_000}));
     fixture.runForMillis(startMillis + 250 - fixture.simulation.getTimeMillis());
     assertEquals(50_000, fixture.sumPowerWatts("south"));
-    KnownIssue.expectFailure(
-        "a moved battery misses a booking's start",
-        () -> assertEquals(5_000, fixture.sumPowerWatts("north-0")));
+    assertEquals(5_000, fixture.sumPowerWatts("north-0"));
+  }
+
+  @Test
+  void movedBatteryStopsItsFormerSetpointAndIsAvailableInItsNewRegion() {
+    fixture.requireAccepted(fixture.createRequest("a", 50_000, "north"));
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 50);
+    assertEquals(5_000, fixture.sumPowerWatts("north-0"));
+    fixture.runForMillis(500);
+
+    assertEquals(0, fixture.sumPowerWatts("north-0"));
+    assertEquals(11, fixture.listRegions().getLast().availableCount());
+    fixture.requireAccepted(fixture.createRequest("b", 55_000, "south"));
+    fixture.runForMillis(20_000);
+    assertEquals(5_000, fixture.sumPowerWatts("north-0"));
+  }
+
+  @Test
+  void batteryThatDisconnectsAsItMovesIsOfflineInItsNewRegion() {
+    fixture.importRows(
+        List.of(new FleetImportPart.Row("north-0", "south", DispatchFixture.RATING)), true);
+    long periodMillis = DispatchFixture.PERIOD_SECONDS * 1000L;
+    fixture.runForMillis(periodMillis - fixture.simulation.getTimeMillis() % periodMillis - 1);
+    fixture.disconnectBattery("north-0");
+    fixture.runForMillis(500);
+
+    assertEquals(1, fixture.listRegions().getLast().offlineCount());
   }
 
   @Test

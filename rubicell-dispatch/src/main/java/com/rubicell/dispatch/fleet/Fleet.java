@@ -344,10 +344,11 @@ public final class Fleet {
         departedIndexes.add(index);
       } else if (regionIndex != battery.regionIndex()
           && (!skipsReplacedMoves || regionIndex == battery.plannedRegionIndex())) {
-        getRegion(battery.regionIndex()).vacateOffset(battery.regionOffset());
-        putBattery(
-            index,
-            battery.withPosition(regionIndex, getRegion(regionIndex).getOffsetCount(), entryIndex));
+        Region source = getRegion(battery.regionIndex());
+        int offset = getRegion(regionIndex).getOffsetCount();
+        source.vacateOffset(battery.regionOffset());
+        putBattery(index, battery.withPosition(regionIndex, offset, entryIndex));
+        getRegion(regionIndex).copyAvailability(offset, source, battery.regionOffset());
         departedIndexes.add(index);
       }
     }

@@ -125,6 +125,12 @@ public final class Region {
     changeCount++;
   }
 
+  /** Gives a battery that has moved to {@code offset} its state and limits from {@code source}. */
+  void copyAvailability(int offset, Region source, int sourceOffset) {
+    setStateAndLimits(offset, source.states[sourceOffset], source.limits[sourceOffset]);
+    changeCount++;
+  }
+
   public void applyAvailability(RegionAvailability changes) {
     for (int i = 0; i < changes.offsets().length; i++) {
       setState(changes.offsets()[i], changes.states()[i]);

@@ -40,12 +40,14 @@ public final class BatterySession {
   private static final int MAX_CHARGE_PERCENT = 125;
 
   final BatteryLink link = new BatteryLink();
-  final SentSetpoint sent = new SentSetpoint();
   final ResponseMonitor monitor;
-  final UnverifiedContinuations continuations;
   final IdentityMonitor identity;
-  final GatewayRegion region;
-  final int offset;
+
+  // These change only in moveTo.
+  GatewayRegion region;
+  int offset;
+  SentSetpoint sent = new SentSetpoint();
+  UnverifiedContinuations continuations;
 
   boolean isAttached = true;
   boolean isQueued;
@@ -134,6 +136,38 @@ public final class BatterySession {
     }
     enrolment = changed;
     return true;
+  }
+
+  /**
+   * Returns whether only the battery's position changes. A silent battery's session ends instead,
+   * so that its next one repeats the revocation of the former region's setpoints.
+   */
+  boolean canMoveTo(BatteryEnrolment changed, long nowMillis) {
+    return isAttached
+        && statusMillis != NO_TIME
+        && !region.isStatusOverdue(offset, nowMillis)
+        && !changed.isRetired()
+        && changed.hubId().equals(enrolment.hubId())
+        && (changed.regionIndex() != region.regionIndex || changed.regionOffset() != offset);
+  }
+
+  /**
+   * Joins {@code newRegion} as a battery that has just connected, but keeps what is known of its
+   * link and status. The session must have left its region, with its leases revoked.
+   */
+  void moveTo(BatteryEnrolment changed, GatewayRegion newRegion) {
+    int statusDeadlineMillis = region.getStatusDeadline(offset);
+    enrolment = changed;
+    region = newRegion;
+    offset = changed.regionOffset();
+    sent = new SentSetpoint();
+    continuations = new UnverifiedContinuations(region, offset);
+    servedIndex = 0;
+    appliedIndex = 0;
+    confirmedIndex = 0;
+    unconfirmedIndexes = null;
+    region.addSession(this);
+    region.setStatusDeadline(offset, statusDeadlineMillis);
   }
 
   /** Returns the value that was passed to {@link GatewayDelivery#attach}. */

@@ -241,12 +241,7 @@ public final class GatewayDelivery implements EnrolmentView {
   public void detach(BatterySession session) {
     if (session.isAttached) {
       session.isAttached = false;
-      session.continuations.resolveAll(/* isHonoured= */ false);
-      session.abandonAttempts(Long.MAX_VALUE);
-      session.region.removeSession(session);
-      if (session.mayBeRunning()) {
-        endedLeases.addLease(session.describeLease(), clock.getNowMillis());
-      }
+      leaveRegion(session);
       if (clock.getNowMillis() < handoverEndMillis) {
         session.region.startHandover(session.offset, clock.getNowMillis());
       }
@@ -381,10 +376,18 @@ public final class GatewayDelivery implements EnrolmentView {
     barrierReporter.holdUntilGrantExpires();
     shareRetiringLeases(changes.enrolments());
     IntStream.of(changes.departedIndexes()).forEach(this::endLease);
+    var departedIndexes = new BitSet();
+    IntStream.of(changes.departedIndexes()).forEach(departedIndexes::set);
     var updatedIndexes = new BitSet();
     for (BatteryEnrolment enrolment : changes.enrolments()) {
       BatterySession session = findSession(enrolment.batteryIndex());
-      if (session != null && session.updateEnrolment(enrolment)) {
+      if (departedIndexes.get(enrolment.batteryIndex())) {
+        if (session != null && session.canMoveTo(enrolment, clock.getNowMillis())) {
+          updatedIndexes.set(enrolment.batteryIndex());
+          leaveRegion(session);
+          session.moveTo(enrolment, getRegion(enrolment.regionIndex()));
+        }
+      } else if (session != null && session.updateEnrolment(enrolment)) {
         updatedIndexes.set(enrolment.batteryIndex());
         sender.enforceRating(session);
       } else {
@@ -392,25 +395,37 @@ public final class GatewayDelivery implements EnrolmentView {
         endLease(enrolment.batteryIndex());
       }
     }
+    sink.flush();
     changes
         .batteryIndexes()
         .map(IntStream::of)
         .orElseGet(() -> IntStream.range(0, sessionsByBattery.length))
         .filter(batteryIndex -> !updatedIndexes.get(batteryIndex))
         .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
+    if (updatedIndexes.intersects(departedIndexes)) {
+      environment.execute(reporter::reportRosterChanges);
+    }
   }
 
-  /**
-   * Stops the setpoint that the battery follows or is about to. Closing the session flushes this.
-   */
+  private void leaveRegion(BatterySession session) {
+    session.continuations.resolveAll(/* isHonoured= */ false);
+    session.abandonAttempts(Long.MAX_VALUE);
+    session.region.removeSession(session);
+    if (session.mayBeRunning()) {
+      endedLeases.addLease(session.describeLease(), clock.getNowMillis());
+    }
+  }
+
+  /** Stops the setpoint that the battery follows or is about to, at the next flush. */
   private void endLease(int batteryIndex) {
     BatterySession session = findSession(batteryIndex);
     if (session != null) {
       BatteryLease lease = session.describeLease();
       LongStream.of(lease.setpointIndexes()).forEach(session.replacedIndexes::add);
-      revokeLease(lease, session);
+      revokeLease(lease, session, /* isUrgent= */ true);
       // The session may not have sent the setpoint that the battery follows.
-      streamEarlierLeases(batteryIndex).forEach(earlier -> revokeLease(earlier, session));
+      streamEarlierLeases(batteryIndex)
+          .forEach(earlier -> revokeLease(earlier, session, /* isUrgent= */ true));
     }
   }
 
@@ -419,7 +434,7 @@ public final class GatewayDelivery implements EnrolmentView {
     BatteryEnrolment enrolment = session.getEnrolment();
     streamEarlierLeases(enrolment.batteryIndex())
         .filter(lease -> enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex())
-        .forEach(lease -> revokeLease(lease, session));
+        .forEach(lease -> revokeLease(lease, session, /* isUrgent= */ false));
   }
 
   private Stream<BatteryLease> streamEarlierLeases(int batteryIndex) {
@@ -452,14 +467,14 @@ public final class GatewayDelivery implements EnrolmentView {
     peerLeases.addLease(lease, clock.getNowMillis());
     BatterySession session = findSession(lease.batteryIndex());
     if (session != null && session.getEnrolment().isRetired()) {
-      revokeLease(lease, session);
+      revokeLease(lease, session, /* isUrgent= */ false);
     }
   }
 
-  private void revokeLease(BatteryLease lease, BatterySession recipient) {
+  private void revokeLease(BatteryLease lease, BatterySession recipient, boolean isUrgent) {
     for (long index : lease.setpointIndexes()) {
       sink.sendRenewal(
-          recipient, new LeaseRenewal(lease.bootId(), settings.epoch(), index, 0), false);
+          recipient, new LeaseRenewal(lease.bootId(), settings.epoch(), index, 0), isUrgent);
     }
   }
 

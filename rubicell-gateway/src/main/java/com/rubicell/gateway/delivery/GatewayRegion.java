@@ -112,6 +112,10 @@ final class GatewayRegion {
     hasNewBattery = true;
   }
 
+  int getStatusDeadline(int offset) {
+    return statusDeadlinesMillis[offset];
+  }
+
   void setStatusDeadline(int offset, long deadlineMillis) {
     statusDeadlinesMillis[offset] = (int) deadlineMillis;
   }

@@ -87,6 +87,18 @@ final class GatewayReporter {
     }
   }
 
+  /** Reports before the next tick, because the leader selects setpoints by the rosters. */
+  void reportRosterChanges() {
+    if (leader != null && !isRescanning && !areScansStale()) {
+      for (GatewayRegion region : regions) {
+        if (region.hasRosterChanged) {
+          getScan(region).updateRoster(nextSequence);
+        }
+      }
+      sendReport(leader);
+    }
+  }
+
   void handleReceipt(GatewayUpdate.ReportReceipt receipt) {
     acknowledgedSequence = Math.max(acknowledgedSequence, receipt.reportSequence());
     long nowMillis = clock.getNowMillis();

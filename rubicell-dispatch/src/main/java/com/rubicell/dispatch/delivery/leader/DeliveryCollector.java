@@ -189,9 +189,7 @@ final class DeliveryCollector {
     // A battery with several outcomes, from two gateways or two attempts, has the first in this
     // order.
     BitSet decided = new BitSet();
-    for (BitSet outcome :
-        List.of(
-            bitmaps.applied, unconfirmed, continued, idle, superseded)) {
+    for (BitSet outcome : List.of(bitmaps.applied, unconfirmed, continued, idle, superseded)) {
       outcome.andNot(decided);
       decided.or(outcome);
     }
@@ -203,8 +201,7 @@ final class DeliveryCollector {
             bitmaps.applied.toByteArray(),
             unconfirmed.toByteArray(),
             superseded.toByteArray());
-    return new SparseDeliveryEntry.Region(
-        record, idle.toByteArray(), continued.toByteArray());
+    return new SparseDeliveryEntry.Region(record, idle.toByteArray(), continued.toByteArray());
   }
 
   private Bitmaps getBitmaps(OpenDelivery delivery) {

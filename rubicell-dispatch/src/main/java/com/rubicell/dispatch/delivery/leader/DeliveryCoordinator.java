@@ -85,12 +85,15 @@ public final class DeliveryCoordinator {
   }
 
   /**
-   * Sends gateways the batteries' changed enrolments. With {@code endsSession}, they instead end
-   * the batteries' leases and sessions.
+   * Sends gateways the batteries' changed enrolments. With {@code endsSession}, they also end the
+   * batteries' leases, and the sessions of those that have not only moved.
    */
   public void invalidateBatteries(int[] batteryIndexes, boolean endsSession) {
     if (batteryIndexes.length > 0) {
       feedState.recordFleetChange(batteryIndexes, endsSession);
+      if (endsSession && leader != null) {
+        leader.recheckAvailability();
+      }
       scheduleUpdates();
     }
   }

@@ -1,15 +1,18 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The committed state that gateways follow, with the index at which each part last changed. */
 public final class FeedState {
@@ -18,10 +21,14 @@ public final class FeedState {
   /** Bounds an update to a few megabytes. A gateway drops the sessions of further batteries. */
   private static final int MAX_ENROLMENT_COUNT = 50_000;
 
-  private record BatteryChange(long index, int[] batteryIndexes, boolean endsSession) {}
+  private record BatteryChange(long index, int[] batteryIndexes, boolean isDeparture) {}
 
   private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
   private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
+
+  /** The enrolments of the latest changes at {@link #appliedIndex}, which all gateways get. */
+  private final Map<Long, List<BatteryEnrolment>> enrolmentsByChangeCount = new TreeMap<>();
+
   private long appliedIndex;
   private long lastSetpointIndex;
   private long appliedTerm;
@@ -41,6 +48,7 @@ public final class FeedState {
   void setAppliedEntry(long term, long index) {
     appliedTerm = term;
     appliedIndex = index;
+    enrolmentsByChangeCount.clear();
   }
 
   /**
@@ -67,8 +75,8 @@ public final class FeedState {
     return fleetChanges.isEmpty() ? discardedChangeIndex : fleetChanges.getLast().index();
   }
 
-  void recordFleetChange(int[] batteryIndexes, boolean endsSession) {
-    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes, endsSession));
+  void recordFleetChange(int[] batteryIndexes, boolean isDeparture) {
+    fleetChanges.addLast(new BatteryChange(appliedIndex, batteryIndexes, isDeparture));
     if (fleetChanges.size() > MAX_FLEET_CHANGE_COUNT) {
       discardedChangeIndex = fleetChanges.removeFirst().index();
     }
@@ -85,13 +93,25 @@ public final class FeedState {
             index < discardedChangeIndex
                 ? Optional.empty()
                 : Optional.of(listChangedBatteries(index, _ -> true)),
-            listChangedBatteries(index, BatteryChange::endsSession),
-            Arrays.stream(listChangedBatteries(index, change -> !change.endsSession()))
-                .distinct()
-                // A gateway that has applied nothing has no session.
-                .limit(index == 0 ? 0 : MAX_ENROLMENT_COUNT)
+            listChangedBatteries(index, BatteryChange::isDeparture),
+            // A gateway that has applied nothing has no session.
+            index == 0
+                ? List.of()
+                : enrolmentsByChangeCount.computeIfAbsent(
+                    fleetChanges.stream().filter(change -> change.index() > index).count(),
+                    _ -> listEnrolments(index, host))));
+  }
+
+  private List<BatteryEnrolment> listEnrolments(long afterIndex, DeliveryHost host) {
+    return Stream.concat(
+            Arrays.stream(listChangedBatteries(afterIndex, change -> !change.isDeparture()))
+                .mapToObj(host::getEnrolment),
+            Arrays.stream(listChangedBatteries(afterIndex, BatteryChange::isDeparture))
                 .mapToObj(host::getEnrolment)
-                .toList()));
+                .filter(enrolment -> !enrolment.isRetired()))
+        .distinct()
+        .limit(MAX_ENROLMENT_COUNT)
+        .toList();
   }
 
   private int[] listChangedBatteries(long afterIndex, Predicate<BatteryChange> filter) {
@@ -103,9 +123,7 @@ public final class FeedState {
   }
 
   void restoreSnapshot(DeliverySnapshot snapshot, List<RegionSetpoints> currentSetpoints) {
-    appliedTerm = 0;
-    appliedIndex = snapshot.appliedIndex();
-
+    setAppliedEntry(0, snapshot.appliedIndex());
     discardedChangeIndex = snapshot.fleetChangeIndex();
     fleetChanges.clear();
     setpointsByRegion.clear();

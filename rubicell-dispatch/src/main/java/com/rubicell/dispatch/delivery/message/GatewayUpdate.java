@@ -40,8 +40,8 @@ public record GatewayUpdate(
    *
    * @param batteryIndexes empty if the leader no longer knows which, so that any may have changed
    * @param departedIndexes those known to have left their region or their hub
-   * @param enrolments the enrolments at the update's index of other changed batteries, whose
-   *     sessions may continue
+   * @param enrolments the enrolments at the update's index of the changed batteries whose sessions
+   *     may continue
    */
   public record EnrolmentChanges(
       long lastChangeIndex,

@@ -32,6 +32,7 @@ named `collected-*` hold the smaller ones of an area.
 - [The dispatch leader's thread](leader-thread.md)
 - [Fairness among the callers of queries](query-fairness.md)
 - [Latency of the api node and the operator client](api-latency.md)
+- [The order of requests with equal issue times](request-order.md)
 
 ## Delivery
 
@@ -55,6 +56,9 @@ named `collected-*` hold the smaller ones of an area.
 - [Counting each reading once](reading-deduplication.md)
 - [The acknowledgement of a live reading](reading-acknowledgements.md)
 - [Refusals, clocks and stalled shards](reading-refusals.md)
+- [The Java client's outbox](client-outbox.md)
+- [A reading's rank is journaled](early-reading-rank.md)
+- [A hub's reading names its battery](named-readings.md)
 
 ## Settlement and audits
 
@@ -67,6 +71,9 @@ named `collected-*` hold the smaller ones of an area.
 - [A second verifier from the specification alone](second-verifier.md)
 - [The speed and size of a full period](verify-speed.md)
 - [Answering a household](household-queries.md)
+- [Paying against a baseline, with readings missing](baseline-rule.md)
+- [The baseline of a region for which none was imported](measured-baseline.md)
+- [Meter corrections: a design that needs no new algorithm version](meter-corrections.md)
 
 ## Operations
 

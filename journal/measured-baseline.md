@@ -20,7 +20,7 @@ If no entry gives a second a baseline, as after a restore with gaps, settlement 
 ## A wrong guess
 
 I first journaled an entry for every period that an instruction covers. With half hours that is at most 49. A test with periods of 30 s, 1,000 regions and an instruction of 24 hours needed 2,880 entries of 28 KB, and timed out.
-The leader now journals 50 periods at acceptance, and each later one 50 periods ahead. Settlement takes a measurement after the fixing instruction only if it is the region's first, and precedes the period.
+Journaling each instruction's first 50 periods was still too much: 1,344 bookings over periods of 2 s made 60,000 entries. The leader now journals an instruction's first period at acceptance, and each other one once it is at most 50 periods ahead. Settlement takes a measurement after the fixing instruction only if it is the region's first, and precedes the period.
 
 ## The audit
 

@@ -23,6 +23,12 @@ import java.util.stream.LongStream;
  * during one leadership. Its ledger includes the entries that are appended but not yet applied.
  */
 public final class MarketLeader {
+  /**
+   * How far ahead a covered period gets its measured baseline: over a day of half hours. Only an
+   * instruction's first period gets it sooner, so that short periods do not multiply the entries.
+   */
+  private static final int BASELINE_LOOKAHEAD_PERIODS = 50;
+
   private final MarketLedger ledger;
   private final BaselineMeter meter;
   private final Appender appender;
@@ -88,10 +94,13 @@ public final class MarketLeader {
             period,
             timeMillis);
       }
-      journalMeasurements(
-          ledger.listBaselinePeriods(instruction.getSpan()),
-          _ -> instruction.getRegionIndexes(),
-          timeMillis);
+      long firstPeriod = ledger.getPeriod(instruction.startMillis());
+      long lastPeriod =
+          Math.clamp(
+              ledger.getPeriod(timeMillis) + BASELINE_LOOKAHEAD_PERIODS,
+              firstPeriod,
+              ledger.getPeriod(instruction.getEndMillis() - 1));
+      journalMeasurements(firstPeriod, lastPeriod, _ -> instruction.getRegionIndexes(), timeMillis);
       ledger.applyEntry(decision);
     }
   }
@@ -107,11 +116,9 @@ public final class MarketLeader {
       ledger.removePeriodsBefore(currentPeriod);
       journalNewMeasurements(currentPeriod, timeMillis);
       journalMeasurements(
-          LongStream.rangeClosed(
-                  currentPeriod + 1, currentPeriod + MarketLedger.BASELINE_PERIOD_COUNT)
-              .filter(ledger::hasBaselineRule)
-              .toArray(),
-          this::listDeferredRegions,
+          currentPeriod + 1,
+          currentPeriod + BASELINE_LOOKAHEAD_PERIODS,
+          this::listCoveredRegions,
           timeMillis);
     }
     if (ledger.getTimeline().usesMarketInputs(currentPeriod + 1)) {
@@ -121,9 +128,10 @@ public final class MarketLeader {
 
   /** Journals the measurement of each region for each period that does not have a fixed one. */
   private void journalMeasurements(
-      long[] periods, LongFunction<int[]> regionFinder, long timeMillis) {
+      long firstPeriod, long lastPeriod, LongFunction<int[]> regionFinder, long timeMillis) {
     Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
-    for (long period : periods) {
+    for (long period :
+        LongStream.rangeClosed(firstPeriod, lastPeriod).filter(ledger::hasBaselineRule).toArray()) {
       List<Measurement> measurements = new ArrayList<>();
       for (int regionIndex : regionFinder.apply(period)) {
         RegionMarket region = ledger.getRegion(regionIndex);
@@ -140,9 +148,9 @@ public final class MarketLeader {
     }
   }
 
-  private int[] listDeferredRegions(long period) {
+  private int[] listCoveredRegions(long period) {
     return ledger.getRegionIndexes().stream()
-        .filter(index -> ledger.getRegion(index).isDeferred(period))
+        .filter(index -> ledger.getRegion(index).isBaselineFixed(period))
         .mapToInt(Integer::intValue)
         .toArray();
   }

@@ -39,12 +39,6 @@ public final class MarketLedger {
   /** The caller of what a leader journals by itself, such as prices for a later period. */
   static final String LEADER_CALLER = "node:dispatch";
 
-  /**
-   * The periods of an instruction whose baselines are journaled at its acceptance: all of them, if
-   * they are half hours. A later one gets its baseline this many periods ahead.
-   */
-  static final int BASELINE_PERIOD_COUNT = 50;
-
   private final long periodMillis;
   private final List<RulesetEntry> rulesets = new ArrayList<>();
   private final RulesetTimeline timeline = new RulesetTimeline();
@@ -231,14 +225,6 @@ public final class MarketLedger {
         : new long[0];
   }
 
-  /** Returns the periods of {@code span} whose measured baselines precede its instruction. */
-  long[] listBaselinePeriods(Span span) {
-    return LongStream.rangeClosed(getPeriod(span.startMillis()), getPeriod(span.endMillis() - 1))
-        .limit(BASELINE_PERIOD_COUNT)
-        .filter(this::hasBaselineRule)
-        .toArray();
-  }
-
   public boolean hasBaselineRule(long period) {
     return timeline.findRuleset(period).filter(Ruleset::hasBaselineRule).isPresent();
   }
@@ -278,8 +264,7 @@ public final class MarketLedger {
 
   boolean isBaselineFixed(int regionIndex, long period) {
     return isFixed(regionIndex, period)
-        || getRegion(regionIndex).isDeferred(period)
-        || getRegion(regionIndex).findFixedMeasurement(period).isPresent();
+        || (hasBaselineRule(period) && getRegion(regionIndex).isBaselineFixed(period));
   }
 
   boolean hasSpanRule(long period) {
@@ -323,22 +308,18 @@ public final class MarketLedger {
     for (long period : listMarketPeriods(instruction.getSpan())) {
       markCovered(instruction, period);
     }
-    for (long period : listBaselinePeriods(instruction.getSpan())) {
-      instruction
-          .regions()
-          .forEach(split -> getOrAddRegion(split.regionIndex()).fixBaseline(period));
-    }
+    long firstPeriod = getPeriod(instruction.startMillis());
     long endPeriod = getPeriod(instruction.getEndMillis() - 1);
-    if (endPeriod - getPeriod(instruction.startMillis()) >= BASELINE_PERIOD_COUNT
-        && timeline.hasBaselineRuleFrom(getPeriod(instruction.startMillis()))) {
+    if (timeline.hasBaselineRuleFrom(firstPeriod)) {
       instruction
           .regions()
-          .forEach(split -> getOrAddRegion(split.regionIndex()).deferBaselinesUntil(endPeriod));
+          .forEach(
+              split -> getOrAddRegion(split.regionIndex()).fixBaselines(firstPeriod, endPeriod));
     }
     // Version 1 carries a replaced instruction until its end, so a later gb-balancing/1 would bill
     // it.
     long lastPeriod = Math.min(endPeriod, timeline.getFirstSpanRulePeriod() - 1);
-    if (lastPeriod >= getPeriod(instruction.startMillis())) {
+    if (lastPeriod >= firstPeriod) {
       markCovered(instruction, lastPeriod);
     }
   }

@@ -25,13 +25,13 @@ final class RegionMarket {
   private final NavigableMap<Long, List<Baseline.Segment>> baselines = new TreeMap<>();
   private final TreeSet<Long> coveredPeriods = new TreeSet<>();
 
-  /** The measured baseline of each period that an instruction has fixed under the baseline rule. */
-  private final NavigableMap<Long, Measurement> fixedMeasurements = new TreeMap<>();
+  /** The measured baseline that settlement would use for each period. */
+  private final NavigableMap<Long, Measurement> measurements = new TreeMap<>();
+
+  /** The last period by the first of each range whose baselines an instruction has fixed. */
+  private final NavigableMap<Long, Long> fixedRanges = new TreeMap<>();
 
   private Optional<Measurement> lastMeasurement;
-
-  /** The end of the last instruction that covered more periods than it could fix at once, or 0. */
-  private long lastDeferredPeriod;
 
   /** {@code pairs} is empty in a snapshot from before ladders. */
   record PeriodPrices(long period, RegionPrices prices, @Since(6) List<Pair> pairs) {
@@ -44,6 +44,8 @@ final class RegionMarket {
 
   record PeriodMeasurement(long period, Measurement measurement) {}
 
+  record PeriodRange(long firstPeriod, long lastPeriod) {}
+
   record PeriodBaseline(long period, List<Baseline.Segment> segments) {}
 
   record Snapshot(
@@ -51,11 +53,12 @@ final class RegionMarket {
       List<PeriodPrices> journaledPrices,
       List<PeriodBaseline> baselines,
       List<Long> coveredPeriods,
-      @Since(6) List<PeriodMeasurement> fixedMeasurements,
+      @Since(6) List<PeriodMeasurement> measurements,
       @Since(6) Optional<Measurement> lastMeasurement,
-      @Since(6) long lastDeferredPeriod) {
+      @Since(6) List<PeriodRange> fixedRanges) {
     static final Snapshot EMPTY =
-        new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty(), 0);
+        new Snapshot(
+            List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty(), List.of());
   }
 
   RegionMarket(Snapshot snapshot) {
@@ -63,11 +66,9 @@ final class RegionMarket {
     snapshot.journaledPrices().forEach(item -> journaledPrices.put(item.period(), item.toLadder()));
     snapshot.baselines().forEach(item -> baselines.put(item.period(), item.segments()));
     coveredPeriods.addAll(snapshot.coveredPeriods());
-    snapshot
-        .fixedMeasurements()
-        .forEach(item -> fixedMeasurements.put(item.period(), item.measurement()));
+    snapshot.measurements().forEach(item -> measurements.put(item.period(), item.measurement()));
     lastMeasurement = snapshot.lastMeasurement();
-    lastDeferredPeriod = snapshot.lastDeferredPeriod();
+    snapshot.fixedRanges().forEach(range -> fixBaselines(range.firstPeriod(), range.lastPeriod()));
   }
 
   Snapshot captureSnapshot() {
@@ -78,11 +79,13 @@ final class RegionMarket {
             .map(entry -> new PeriodBaseline(entry.getKey(), entry.getValue()))
             .toList(),
         List.copyOf(coveredPeriods),
-        fixedMeasurements.entrySet().stream()
+        measurements.entrySet().stream()
             .map(entry -> new PeriodMeasurement(entry.getKey(), entry.getValue()))
             .toList(),
         lastMeasurement,
-        lastDeferredPeriod);
+        fixedRanges.entrySet().stream()
+            .map(entry -> new PeriodRange(entry.getKey(), entry.getValue()))
+            .toList());
   }
 
   void addPrices(long period, RegionLadder prices, boolean isImported) {
@@ -100,18 +103,27 @@ final class RegionMarket {
     baselines.put(period, segments);
   }
 
-  void deferBaselinesUntil(long period) {
-    lastDeferredPeriod = Math.max(lastDeferredPeriod, period);
+  /** Adds a range, and joins it with those that it overlaps. */
+  void fixBaselines(long firstPeriod, long lastPeriod) {
+    long joinedFirstPeriod =
+        isBaselineFixed(firstPeriod) ? fixedRanges.floorKey(firstPeriod) : firstPeriod;
+    NavigableMap<Long, Long> overlapped =
+        fixedRanges.subMap(joinedFirstPeriod, true, lastPeriod, true);
+    long joinedLastPeriod =
+        overlapped.isEmpty() ? lastPeriod : Math.max(lastPeriod, overlapped.lastEntry().getValue());
+    overlapped.clear();
+    fixedRanges.put(joinedFirstPeriod, joinedLastPeriod);
   }
 
-  boolean isDeferred(long period) {
-    return period <= lastDeferredPeriod;
+  boolean isBaselineFixed(long period) {
+    Map.Entry<Long, Long> range = fixedRanges.floorEntry(period);
+    return range != null && period <= range.getValue();
   }
 
   void addMeasurement(long period, Measurement measurement) {
     lastMeasurement = Optional.of(measurement);
-    if (isDeferred(period)) {
-      fixBaseline(period);
+    if (findFixedMeasurement(period).isEmpty()) {
+      measurements.put(period, measurement);
     }
   }
 
@@ -119,13 +131,10 @@ final class RegionMarket {
     return lastMeasurement;
   }
 
-  /** The leader journals a period's measurement directly before its first instruction. */
-  void fixBaseline(long period) {
-    lastMeasurement.ifPresent(measurement -> fixedMeasurements.putIfAbsent(period, measurement));
-  }
-
   Optional<Measurement> findFixedMeasurement(long period) {
-    return Optional.ofNullable(fixedMeasurements.get(period));
+    return isBaselineFixed(period)
+        ? Optional.ofNullable(measurements.get(period))
+        : Optional.empty();
   }
 
   void markCovered(long period) {
@@ -138,7 +147,8 @@ final class RegionMarket {
         .clear();
     journaledPrices.headMap(period).clear();
     baselines.headMap(period).clear();
-    fixedMeasurements.headMap(period).clear();
+    measurements.headMap(period).clear();
+    fixedRanges.headMap(period).values().removeIf(lastPeriod -> lastPeriod < period);
     coveredPeriods.headSet(period).clear();
   }
 

@@ -80,7 +80,7 @@ class MeasuredBaselineTest {
   void journalsTheLaterPeriodsOfALongInstructionFiftyPeriodsAhead() {
     runFor(20, 100, 1000);
     acceptInstruction(5200);
-    assertEquals(50, entries.size());
+    assertEquals(51, entries.size());
     leader = electLeader();
     runFor(500, 100, 0);
 
@@ -88,6 +88,22 @@ class MeasuredBaselineTest {
     assertEquals(
         LongStream.rangeClosed(0, 52).mapToObj(period -> createEntry(period, expected)).toList(),
         entries);
+  }
+
+  @Test
+  void journalsOneEntryForADistantBookingAndLeavesEarlierPeriodsOpen() {
+    acceptInstruction(10_000_000, 3000);
+    acceptInstruction(10_500_000, 100);
+
+    assertEquals(List.of(100L, 105L), entries.stream().map(MeasuredBaseline::period).toList());
+    for (long period : new long[] {99, 100, 106, 129, 130}) {
+      assertEquals(
+          period == 99 || period == 130
+              ? MarketImport.Result.ADDED
+              : MarketImport.Result.FIXED_BY_INSTRUCTION,
+          previewImport(
+              new Baseline("test", period, List.of(new Baseline.Segment(0, 0, 9, 5, 5)))));
+    }
   }
 
   @Test
@@ -113,6 +129,10 @@ class MeasuredBaselineTest {
   }
 
   private void acceptInstruction(int durationSeconds) {
+    acceptInstruction(timeMillis, durationSeconds);
+  }
+
+  private void acceptInstruction(long startMillis, int durationSeconds) {
     long[] watts = {5000, 5000};
     var instruction =
         new Instruction(
@@ -123,7 +143,7 @@ class MeasuredBaselineTest {
             0,
             false,
             Optional.empty(),
-            timeMillis,
+            startMillis,
             new int[] {0, durationSeconds * 1000},
             watts,
             List.of(new RegionSplit(0, watts, new byte[2], List.of(new byte[0]))));

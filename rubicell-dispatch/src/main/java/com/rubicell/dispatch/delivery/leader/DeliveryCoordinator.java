@@ -200,7 +200,7 @@ public final class DeliveryCoordinator {
     RegionTelemetry telemetry = leader == null ? null : leader.getTelemetry(regionIndex);
     return telemetry == null || telemetry.reportingBatteryCount() == 0
         ? OptionalLong.empty()
-        : OptionalLong.of(telemetry.meteredWatts() - telemetry.output().deliveredWatts());
+        : OptionalLong.of(telemetry.output().uninstructedWatts());
   }
 
   public int countReportingBatteries(int regionIndex) {

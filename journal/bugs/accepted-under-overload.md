@@ -17,3 +17,11 @@
 **Cost.** Refusals start 2 s after the failure of all gateways, instead of 6 s. In between, `/v1/regions` still shows their capacity.
 
 **Test.** `UnsentInstructionTest.refusesOnlyImmediatePowerWhileNoGatewayCanSend`.
+
+## The 2 s were 20 ticks
+
+A model that confined all servers to one CPU saw 102 instructions accepted while no gateway had a grant, in one of two runs. Each tick counted as 100 ms, however late it was.
+`StallDetector` now counts elapsed time, once for all gateways. Giving elapsed time to each gateway's own detectors was rejected by argument: one late tick would
+deprioritize the whole fleet, and the availability entries would load the leader further. Those detectors still count ticks.
+
+**Tests.** `GatewayOutageTest.starvedLeaderRefusesPowerAfterTwoSecondsWithoutAGrant` and `singlePauseOfTheReplicasCausesNoRefusal`.

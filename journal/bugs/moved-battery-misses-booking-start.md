@@ -1,22 +1,22 @@
-# A moved battery misses the start of a booking (open)
+# A moved battery missed the start of a booking
 
 **Found by** a model that checked the promises on a running cluster. It saw gaps of 0.6 to 1.2 s at a period's start.
 
-**Cause.** A move ends the battery's session, and its new offset is `offline` until it has reconnected after its backoff.
+**Cause.** A move ended the battery's session, and its new offset was `offline` until it had reconnected after its backoff.
 
-**Failed attempt.** Reconnecting without a backoff. In the simulated cluster, the gap was 687 ms after a backoff of 500 ms, and 288 ms after 100 ms or none.
-The booking's first re-split leaves out the offline battery, and the next one follows after 250 ms.
+**Failed attempts.** Each of these removes only one of the two delays. The figures are from the simulated cluster, for a booking of the region's whole capacity.
 
-**Second failed attempt.** The new offset took the state of the old one, so that the booking's first re-split included the battery. The table shows the milliseconds until a booking
-of the region's whole capacity had its level in the simulated cluster, whose batteries send their first status 200 ms after connecting. A booking of 80% had it after 26 ms in every case.
+| Attempt | Milliseconds until the battery ran | Why |
+|---|---|---|
+| Reconnect without a backoff | 288, against 687 after a backoff of 500 | The booking's first re-split leaves out the offline battery, and the next follows 250 ms later |
+| The new offset takes the old one's state | 240 to 1,346 for backoffs of 10 to 900, against 546 to 1,286 | The battery is still reconnecting |
+| The session survives | 286 | As in the first row. The wrong guess was that the roster was late, and reporting it at once changed nothing |
 
-| Backoff in ms | 10 | 100 | 500 | 900 |
-|---|---|---|---|---|
-| Unchanged | 546 | 546 | 886 | 1,286 |
-| With the old state | 240 | 546 | 947 | 1,346 |
+**Fix.** The last two together. The update that announces a move holds the new enrolment. The gateway revokes the former region's setpoints, moves the session, and reports the new roster at once.
+The replicas copy the battery's state and power limits to its new offset, and the leader then compares all rosters again, so that a battery that has just left becomes `offline`.
+A battery whose status is overdue still loses its session, because its next one repeats the revocation.
 
-It gains nothing within most of the protocol's backoff of up to 1 s, and replicas of two releases would disagree on the state. It was undone.
+**Cost.** A move of 50,000 batteries sends every gateway 50,000 enrolments. The leader builds that list once for all of them. A replica that replays a move from
+before format version 6 shows a battery that never reconnected as available, until it leads.
 
-**Why it is open.** `docs/fleet.md` promises that the session ends, and the specification gives a new offset the state `offline`. A fix would have to change both.
-
-**Test.** `EnrolmentChangeTest.movedBatteryFollowsABookingFromTheStartOfItsPeriod`, which is expected to fail.
+**Tests.** The three tests of moves in `EnrolmentChangeTest`.

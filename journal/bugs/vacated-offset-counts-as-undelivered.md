@@ -8,14 +8,14 @@
   `undelivered` at that moment. Otherwise its departure would turn an unconfirmed cease green. Entries and the snapshot's layout are unchanged.
 - **Rejected without trying.** Storing the vacated offsets in each open delivery is exact, but new snapshot state takes two releases. Subtracting them when the delivery opens
   gives negative counts if a record later has one as `unconfirmed` or `superseded`. Journaling them as `idle` keeps the wrong total.
-- **Remains.** Counts that closed before the upgrade stay as they were. Four miscounts are described below.
+- **Remains.** Counts that closed before the upgrade stay as they were. Four miscounts, described below, were fixed later.
 - **Cost.** A cease's counts omit a battery that left before it, so [the console waits for its lease](cease-green-while-departed-battery-runs.md).
   During a rolling upgrade, old and new replicas give different counts.
 - **Test.** `VacatedOffsetTest`.
 
-## Still open
+## The miscounts of that fix
 
-A model that reviewed the fix reproduced these in the simulated cluster. Each is an expected failure in `VacatedOffsetTest`. Only the counts are wrong: the fix changed no journaled bitmap.
+A model that reviewed the fix reproduced these in the simulated cluster. Each has a test in `VacatedOffsetTest`. Only the counts are wrong: the fix changed no journaled bitmap.
 
 | Miscount | Test | In `af039b7f` |
 |---|---|---|
@@ -31,3 +31,6 @@ All four have one cause: an open delivery does not know which offsets were vacat
 - Never marking a vacated offset `unconfirmed`. A battery that left during the delivery may have started its setpoint, so the journal would be wrong.
 - Not counting an offline battery at its departure. That ends both double counts, but omits the setpoint of every offline battery that leaves.
 - Counting a reachable battery at its departure too. That ends the omission, but counts a healthy battery twice after any instruction in the last second.
+
+Format version 6 adds that state, inverted: an open delivery records the offsets that were vacated *after* it opened. That bitmap is nearly always empty and changes only
+at a departure, whereas a copy of the vacated offsets would cost every instruction. The counts at a departure are gone.

@@ -52,6 +52,20 @@ final class GatewayLossTest {
     }
   }
 
+  /** A new leader assumes that the gateway sent every open setpoint, which is 12 MB of bitmaps. */
+  @Test
+  void deregistrationDoesNotWaitForABacklogOfDeliveryRecords() {
+    for (int index = 0; index < 100; index++) {
+      cluster.awaitLeader().appendCommand(new TestReplica.WideResplit(1_000_000));
+    }
+    cluster.runForMillis(50);
+    cluster.awaitLeader().environment.pause();
+    cluster.awaitLeader();
+    cluster.runForMillis(1_100);
+
+    assertEquals(0, cluster.awaitAcknowledgement(cluster.submitInstruction(1, 1_000)), 20);
+  }
+
   private void moveBattery(int index, int durationMillis) {
     cluster.batteries.get(2 * index).connectTo(cluster.gateways.getLast());
     cluster.runForMillis(durationMillis);

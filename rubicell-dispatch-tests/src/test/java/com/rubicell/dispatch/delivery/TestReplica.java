@@ -40,7 +40,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   static final int CAPACITY_WATT_HOURS = 16_000;
   private static final int COMMAND_TYPE = 63;
 
-  sealed interface Command permits Instruct, Move {}
+  sealed interface Command permits Instruct, Move, WideResplit {}
 
   /** With an {@code instructionIndex} other than 0, it is a re-split of that instruction. */
   record Instruct(int regionIndex, int baseWatts, int durationMillis, long instructionIndex)
@@ -49,6 +49,9 @@ public final class TestReplica implements StateMachine, DeliveryHost {
       this(regionIndex, baseWatts, durationMillis, 0);
     }
   }
+
+  /** Setpoints for region 0 whose delivery records cover {@code offsetCount} offsets. */
+  record WideResplit(int offsetCount) implements Command {}
 
   /** Moves one battery to the spare offset at the end of region 1. */
   record Move(int batteryIndex) implements Command {}
@@ -150,6 +153,10 @@ public final class TestReplica implements StateMachine, DeliveryHost {
               waitMicros -> cluster.recordAcknowledgement(regionIndex, index, waitMicros));
         }
       }
+      case WideResplit(int offsetCount) ->
+          coordinator.setCurrentSetpoints(
+              new RegionSetpoints(0, index, index, header.timeMillis(), new int[] {0, 60_000}, /* isStop= */ false, offsetCount, new byte[2],
+                  () -> List.of(IntColumn.createSelector(IntColumn.encode(new int[cluster.regionSize])))));
       case Move(int batteryIndex) -> {
         movedBatteryIndex = batteryIndex;
         coordinator.invalidateBatteries(new int[] {batteryIndex}, /* endsSession= */ true);

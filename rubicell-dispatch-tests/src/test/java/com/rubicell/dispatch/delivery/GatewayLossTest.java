@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.stream.IntStream;
@@ -63,7 +64,8 @@ final class GatewayLossTest {
     cluster.awaitLeader();
     cluster.runForMillis(1_100);
 
-    assertEquals(0, cluster.awaitAcknowledgement(cluster.submitInstruction(1, 1_000)), 20);
+    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(1, 1_000));
+    assertTrue(waitMillis <= 20, "waitMillis=" + waitMillis);
   }
 
   private void moveBattery(int index, int durationMillis) {

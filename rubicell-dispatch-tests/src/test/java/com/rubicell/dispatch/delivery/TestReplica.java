@@ -155,8 +155,19 @@ public final class TestReplica implements StateMachine, DeliveryHost {
       }
       case WideResplit(int offsetCount) ->
           coordinator.setCurrentSetpoints(
-              new RegionSetpoints(0, index, index, header.timeMillis(), new int[] {0, 60_000}, /* isStop= */ false, offsetCount, new byte[2],
-                  () -> List.of(IntColumn.createSelector(IntColumn.encode(new int[cluster.regionSize])))));
+              new RegionSetpoints(
+                  0,
+                  index,
+                  index,
+                  header.timeMillis(),
+                  new int[] {0, 60_000},
+                  /* isStop= */ false,
+                  offsetCount,
+                  new byte[2],
+                  () ->
+                      List.of(
+                          IntColumn.createSelector(
+                              IntColumn.encode(new int[cluster.regionSize])))));
       case Move(int batteryIndex) -> {
         movedBatteryIndex = batteryIndex;
         coordinator.invalidateBatteries(new int[] {batteryIndex}, /* endsSession= */ true);

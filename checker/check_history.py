@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--no-partitions", action="store_true", help="omit the faults that need nftables")
     parser.add_argument("--no-fleet-changes", action="store_true", help="omit exclusions, moves and other changes")
-    parser.add_argument("--gb-balancing", action="store_true", help="settle under gb-balancing/2, with market imports")
+    parser.add_argument("--gb-balancing", action="store_true", help="settle under gb-balancing, with market imports")
     parser.add_argument("--no-self-test", action="store_true", help="omit the checks of mutated histories")
     parser.add_argument("--recheck", action="store_true", help="check the history in --output-directory again")
     arguments = parser.parse_args()

@@ -12,7 +12,18 @@ from typing import Any
 from zoneinfo import ZoneInfo
 
 from .cluster import Cluster, format_fleet_file
-from .records import PERIOD_S, AdminCommand, Attempt, Download, History, Json, Submission, get_time
+from .records import (
+    GB_BALANCING,
+    PAY_AS_INSTRUCTED,
+    PERIOD_S,
+    AdminCommand,
+    Attempt,
+    Download,
+    History,
+    Json,
+    Submission,
+    get_time,
+)
 from .transports import HttpClient
 
 SINGLE_NODE, TWO_NODE, BOOKING, CALM = "single-node", "two-node", "booking", "calm"
@@ -22,6 +33,7 @@ CLIENT_REGIONS |= {BOOKING: ["booked-a", "booked-b", "booked-c"], CALM: ["calm-a
 BURST_RATES_HZ = {SINGLE_NODE: 11.1, TWO_NODE: 22.2, BOOKING: 3, CALM: 0.4}  # Over 2,000 a minute in total.
 IDLE_RATES_HZ = {SINGLE_NODE: 3, TWO_NODE: 3, BOOKING: 1.5, CALM: 0.4}
 RESOLUTION_TIMEOUT_S = 120
+ISSUE_TIME_STEP_MS = 500  # Of the clients with sequences, so that many requests have equal issue times.
 SLOW_PREFIXES = ("booked", "calm", "steady")
 
 
@@ -40,12 +52,12 @@ def create_ruleset(window_s: int, grace_s: int, non_delivery_price: int, toleran
         "non_delivery_price": str(non_delivery_price),
         "tolerance_bp": tolerance_bp,
     }
-    return {"algorithm": "pay-as-instructed/3", "parameters": parameters}
+    return {"algorithm": PAY_AS_INSTRUCTED, "parameters": parameters}
 
 
 def create_gb_ruleset(grace_s: int, provisional_price: int) -> Json:
     parameters = {"attribution_grace_s": grace_s, "provisional_system_price": str(provisional_price)}
-    return {"algorithm": "gb-balancing/2", "parameters": parameters}
+    return {"algorithm": GB_BALANCING, "parameters": parameters}
 
 
 class GridOperator:
@@ -91,13 +103,15 @@ class GridOperator:
         power_w = int(rating_w * fraction) * generator.choice((1, 1, -1))
         if variant == "unknown":
             region_ids = ["unenrolled"]
-        issued_at_ms = int(get_time() * 1000)
+        issued_at_ms = int(get_time() * 1000) // ISSUE_TIME_STEP_MS * ISSUE_TIME_STEP_MS
         price = generator.randint(-5_000_000, 400_000_000)
         profile: tuple[tuple[int, int], ...] = ((0, power_w), (duration_s * 1000, power_w))
         request: Json = {
             "instruction_id": f"{self.name}-{sequence_number}",
             "issued_at": format_time(issued_at_ms),
             "regions": region_ids,
+            "client_id": self.name,
+            "sequence": sequence_number,
         }
         if variant == "cease":
             request["cease"], price, profile = True, 0, ((0, 0), (1000, 0))
@@ -108,17 +122,21 @@ class GridOperator:
                 request["profile"] = [{"offset_ms": offset, "power_w": power} for offset, power in profile]
             else:
                 request |= {"power_w": power_w, "duration_s": duration_s}
-        start_at_ms = issued_at_ms + generator.randint(50, 3000) if variant == "future" else None
+        start_at_ms = int(get_time() * 1000) + generator.randint(50, 3000) if variant == "future" else None
         if start_at_ms:
             request["start_at"] = format_time(start_at_ms)
         is_feasible = variant not in ("excessive", "unknown")
         return Submission(self.name, request, issued_at_ms, price, start_at_ms, profile, is_feasible, get_time())
 
     async def send_attempt(self, submission: Submission, client: HttpClient, ordering_fields: Json) -> None:
+        if not submission.get_decision():
+            submission.predecessor_ids.add(ordering_fields.get("after", ""))
         submission.attempts.append(await client.request_json("/v1/instructions", submission.request | ordering_fields))
 
     async def submit_instruction(self, submission: Submission) -> None:
         if self.name == SINGLE_NODE:
+            # Without `after`, only its sequence keeps a delayed request in order.
+            await asyncio.sleep(self.generator.choices((0, 0.3), (9, 1))[0])
             await self.send_attempt(submission, self.clients[0], {})
         else:
             await self.submit_to_both_nodes(submission)
@@ -191,6 +209,8 @@ class BookingOperator(GridOperator):
     async def submit_batch(self, submissions: list[Submission]) -> None:
         async def send_batch(client: HttpClient) -> None:
             body = {"instructions": [item.request for item in submissions]}
+            for previous_id, submission in zip(["", *(item.get_id() for item in submissions)], submissions):
+                submission.predecessor_ids.add(previous_id)
             attempt = await client.request_json("/v1/instruction-batches", body)
             self.history.batches.append(([item.get_id() for item in submissions], attempt))
             for submission, outcome in zip(submissions, attempt.body.get("outcomes", itertools.repeat(attempt.body))):
@@ -455,7 +475,7 @@ async def publish_ruleset(cluster: Cluster, history: History, ruleset: Json, per
 async def change_ruleset(cluster: Cluster, history: History, delay_s: float) -> None:
     """Publishes other parameters for the current algorithm after delay_s, from the period after the next."""
     await asyncio.sleep(delay_s)
-    is_gb_balancing = history.rulesets[-1][1]["algorithm"] == "gb-balancing/2"
+    is_gb_balancing = history.rulesets[-1][1]["algorithm"] == GB_BALANCING
     grace_s = len(history.rulesets) + 1
     ruleset = create_gb_ruleset(grace_s, 21_000_000) if is_gb_balancing else create_ruleset(10, grace_s, 90_000_000, 50)
     await publish_ruleset(cluster, history, ruleset, int(get_time()) // PERIOD_S + 2)
@@ -471,10 +491,14 @@ async def import_market_input(client: HttpClient, history: History, name: str, g
     now = int(get_time())
     region_ids = sorted({item.region_id for item in history.enrolments.values()})
     if name == "bid-offer-prices":
-        rows = ["nationalGridBmUnit,settlementDate,settlementPeriod,pairId,bid,offer"]
+        rows = ["nationalGridBmUnit,settlementDate,settlementPeriod,pairId,levelFrom,levelTo,bid,offer"]
         for region_id, offset_s in itertools.product(region_ids, (0, 1800)):
-            bid, offer = generator.randint(-50, 900), generator.randint(900, 4000)
-            rows += [f"{region_id},{format_half_hour(now + offset_s)},{pair},{bid},{offer}" for pair in (1, -1)]
+            pair_ids = [*range(-generator.randint(1, 3), 0), *range(1, generator.randint(2, 4))]
+            bids = sorted(generator.randint(-300, 3000) for _ in pair_ids)
+            for pair_id, bid in zip(pair_ids, bids):
+                level_mw = generator.randint(1, 20) / 1000 * (1 if pair_id > 0 else -1)
+                fields = (region_id, format_half_hour(now + offset_s), pair_id, level_mw, level_mw, bid, bid + 200)
+                rows.append(",".join(map(str, fields)))
     elif name == "baselines":
         rows = ["nationalGridBmUnit,timeFrom,levelFrom,timeTo,levelTo"]
         for region_id in generator.sample(region_ids, 5):
@@ -502,5 +526,7 @@ async def import_market_inputs(cluster: Cluster, history: History, seed: int, en
     generator, clients = random.Random(f"{seed}-market"), cluster.create_api_clients("administrator")
     while get_time() + 10 < end_time:
         await asyncio.sleep(generator.uniform(2, 10))
-        name = generator.choices(("bid-offer-prices", "baselines", "system-prices"), (4, 8, 1))[0]
+        is_gb_balancing = history.rulesets[-1][1]["algorithm"] == GB_BALANCING
+        weights = (4, 8, 1) if is_gb_balancing else (0, 1, 0)
+        name = generator.choices(("bid-offer-prices", "baselines", "system-prices"), weights)[0]
         await import_market_input(generator.choice(clients), history, name, generator)

@@ -84,6 +84,7 @@ def check_decisions(history: History, journal: Journal, report: Report) -> None:
     require = report.require_condition
     submissions = {submission.get_id(): submission for submission in history.submissions}
     latest_issued_ms: dict[str, int] = defaultdict(int)
+    sequences: dict[tuple[str, str, int], int] = {}  # By (region_id, client_id, issued_at_ms).
     decided_indexes: dict[str, int] = {}
     model = compute_spans(journal)
     for decision in journal.list_decisions():
@@ -92,7 +93,13 @@ def check_decisions(history: History, journal: Journal, report: Report) -> None:
             continue
         request, age_ms = submission.request, decision.time_ms - submission.issued_at_ms
         region_ids = journal.region_ids if request.get("regions") == ["*"] else request.get("regions", [])
-        later_ids = [name for name in region_ids if latest_issued_ms[name] > submission.issued_at_ms]
+        client_id, sequence = submission.get_sequence() or ("", 0)
+        later_ids = [
+            name
+            for name in region_ids
+            if latest_issued_ms[name] > submission.issued_at_ms
+            or sequences.get((name, client_id, submission.issued_at_ms), 0) > sequence
+        ]
         is_cease, is_cancellation = submission.profile == CEASE_PROFILE, "cancel" in request
         has_ended = False
         if not is_cease and submission.start_at_ms is not None:
@@ -110,6 +117,7 @@ def check_decisions(history: History, journal: Journal, report: Report) -> None:
             report.counts["remainders"] += bool(decision.requested_profile)
             for region_id in [] if is_cancellation else decision.region_ids:
                 latest_issued_ms[region_id] = submission.issued_at_ms
+                sequences[region_id, client_id, submission.issued_at_ms] = sequence
         else:
             is_overtaken = any(
                 index < decision.index and issued_ms == submission.issued_at_ms

@@ -6,7 +6,8 @@ import struct
 from collections import Counter, defaultdict
 from hashlib import sha256
 
-from . import booking_checks, delivery_checks, reference_settlement
+from . import booking_checks, delivery_checks, statement_checks
+from .fleet import UNREQUESTED_REASON_CODE
 from .journal import (
     CEASE_PROFILE,
     EMPTY_CUT,
@@ -14,12 +15,10 @@ from .journal import (
     JournalInstruction,
     JournalReading,
     Profile,
-    Statement,
     interpolate_power,
 )
-from .records import CLOSE_GRACE_S, DELIVERY_WINDOW_S, PERIOD_S, History, Json, Submission
+from .records import CLOSE_GRACE_S, DELIVERY_WINDOW_S, PERIOD_S, History, Submission
 from .report import Report
-from .spans import Span, compute_spans
 
 
 def compute_request_digest(submission: Submission) -> str:
@@ -88,6 +87,7 @@ def check_outcomes(history: History, journal: Journal, report: Report) -> None:
             expected, actual = describe_request(submission, entry.time_ms, journal), describe_entry(entry)
             has_digest = entry.request_digest == compute_request_digest(submission)
             require(actual == expected and has_digest, "P1_CONTENT_ALTERED", entry, expected)
+            require(entry.sequence == submission.get_sequence(), "P1_CONTENT_ALTERED", entry, submission.request)
             require(submission.is_feasible, "P1_INFEASIBLE_ACCEPTED", entry)
             may_commit = not refusal and (acceptance or submission.is_indeterminate())
             require(may_commit, "P1_REFUSED_BUT_JOURNALED", entry, submission.attempts)
@@ -144,6 +144,26 @@ def check_order(history: History, journal: Journal, report: Report) -> None:
     report.require_condition(actual == expected, "P1_EVENT_FEED", len(actual), len(expected), difference)
 
 
+def check_sequences(history: History, journal: Journal, report: Report) -> None:
+    """P1: equal issue times follow their sequences, and a request without one follows the outcome of its `after`."""
+    submissions = {submission.get_id(): submission for submission in history.submissions}
+    decided_indexes = {item.instruction_id: item.index for item in journal.list_decisions()} | {"": 0}
+    sequences: dict[tuple[str, str, int], int] = {}
+    for entry in journal.instructions:
+        submission = submissions.get(entry.instruction_id)
+        if submission is None or entry.target_id:
+            continue
+        if entry.sequence:
+            for region_id in entry.region_ids:
+                key = (region_id, entry.sequence[0], entry.issued_at_ms)
+                report.require_condition(entry.sequence[1] >= sequences.get(key, 0), "P1_SEQUENCE_REORDERED", entry)
+                report.counts["equal_issue_times"] += key in sequences
+                sequences[key] = entry.sequence[1]
+        elif submission.predecessor_ids and not entry.is_cease():
+            first_index = min(decided_indexes.get(name, math.inf) for name in submission.predecessor_ids)
+            report.require_condition(first_index < entry.index, "P1_PREDECESSOR_PASSED", entry, submission)
+
+
 def check_quorums(history: History, journal: Journal, report: Report) -> None:
     """P1 and P2: a minority acknowledges and sends nothing, and acknowledged entries are on a majority of disks."""
     require = report.require_condition
@@ -180,6 +200,7 @@ def check_readings(history: History, journal: Journal, report: Report) -> None:
     journaled: dict[tuple[str, int], list[JournalReading]] = defaultdict(list)
     for item in journal.readings:
         journaled[item.battery_id, item.second].append(item)
+    unexplained_readings = set(journal.readings)
     incomplete_seals = {
         (event["seal"], shard + 1)
         for event in history.events
@@ -198,9 +219,16 @@ def check_readings(history: History, journal: Journal, report: Report) -> None:
         is_valid = reading.is_valid and not any(reasons.values())
         if reading.refusal_reason:
             require(reasons.get(reading.refusal_reason), "MT5_WRONG_REASON", reading, registration.ratings)
-        copies = journaled.pop((reading.battery_id, reading.second), [])
+        key = (reading.battery_id, reading.second)
+        copies = [item for item in journaled[key] if item.is_early == reading.is_early]
         require(len(copies) <= 1, "P3_JOURNALED_TWICE", reading, copies)
-        require(copies or not reading.acknowledged_at, "P3_READING_LOST", reading)
+        if reading.is_early and not reading.is_displaced:
+            copies = journaled[key]  # A delayed or resent early reading arrives on time, and has the same value.
+        unexplained_readings.difference_update(copies)
+        is_kept = journaled[key] if reading.is_displaced else copies
+        require(is_kept or not reading.acknowledged_at, "P3_READING_LOST", reading)
+        report.counts["displaced_early_readings"] += reading.is_displaced
+        report.counts["displaced_early_readings_in_batch"] += reading.is_displaced and bool(copies)
         if copies:
             expected = (reading.energy_j, reading.instruction_index)
             require((copies[0].energy_j, copies[0].instruction_index) == expected, "P3_WRONG_VALUE", reading, copies)
@@ -221,8 +249,10 @@ def check_readings(history: History, journal: Journal, report: Report) -> None:
         report.counts["readings" if is_valid else "invalid_readings"] += 1
         report.counts["reading_resends"] += max(0, reading.send_count - 1)
         report.counts["conflicting_resends"] += reading.conflicting_send_count
-    for copies in journaled.values():
-        require(False, "P3_READING_INVENTED", copies)
+    for item in unexplained_readings:
+        require(False, "P3_READING_INVENTED", item)
+    for _, battery_id, message in history.protocol_errors:
+        require(message != UNREQUESTED_REASON_CODE, "P3_PUBACK_WITHOUT_COMMIT", battery_id)
 
 
 def check_revisions(history: History, journal: Journal, report: Report) -> None:
@@ -252,7 +282,7 @@ def check_revisions(history: History, journal: Journal, report: Report) -> None:
             after, last = (journal.cuts.get((seal, journal_id), EMPTY_CUT) for seal in (seal_number - 1, seal_number))
             content += struct.pack("<qiq32sq32s", seal_number, journal_id, *after, *last)
         require(sha256(content).hexdigest() == document["range_hash"], "P4_RANGE_HASH", period, revision)
-        ruleset = get_ruleset(history, period)
+        ruleset = statement_checks.get_ruleset(history, period)
         digest = sha256(json.dumps(ruleset, sort_keys=True, separators=(",", ":")).encode()).hexdigest()
         require(
             document["ruleset"] == {"version": ruleset["algorithm"], "digest": digest}, "P4_RULESET", period, revision
@@ -278,163 +308,6 @@ def check_rulesets(history: History, journal: Journal, report: Report) -> None:
             report.require_condition(has_booking or has_begun, "P4_RULESET_WRONGLY_REFUSED", period, attempt)
 
 
-def get_ruleset(history: History, period: int) -> Json:
-    return [ruleset for effective_period, ruleset in history.rulesets if effective_period <= period][-1]
-
-
-def check_statements(history: History, journal: Journal, report: Report) -> None:
-    """P3 and P4: every revision has the totals of its sealed readings, and the reference implementation's money."""
-    model, entries = compute_spans(journal), {entry.index: entry for entry in journal.instructions}
-    period_readings: dict[int, list[JournalReading]] = defaultdict(list)
-    for reading in journal.readings:
-        period_readings[reading.second // PERIOD_S].append(reading)
-    displaced_spans = [span for spans in model.displaced.values() for span in spans]
-    closing_spans: dict[tuple[int, str], list[Span]] = {}
-    for (period, revision), statement in journal.statements.items():
-        document, ruleset = statement.document, get_ruleset(history, period)
-        seal_number = int(document["seal"]["number"])
-        readings = [item for item in period_readings[period] if item.seal_number <= seal_number]
-        check_totals(statement, readings, report)
-        closing_seal = int(journal.statements.get((period, 0), statement).document["seal"]["number"])
-        closing_index, last_index = journal.cuts[closing_seal, 0][0], journal.cuts[seal_number, 0][0]
-        for region in document["regions"]:
-            region_id = region["region_id"]
-            members = {
-                name: item
-                for name, item in journal.registry.items()
-                if item.index <= last_index and item.get_region_id(period) == region_id
-            }
-            if (period, region_id) not in closing_spans:
-                closing_spans[period, region_id] = model.get_region_spans(region_id, closing_index)
-            spans = closing_spans[period, region_id]
-            region_readings = [item for item in readings if item.battery_id in members]
-            energy, attributed = classify_readings(journal, region_readings, spans, ruleset["parameters"])
-            expected: Json = energy | {
-                "readings_counted": len(region_readings),
-                "readings_expected": sum(item.get_expected_count(period) for item in members.values()),
-            }
-            actual: Json = {name: int((region | region["energy"])[name]) for name in expected}
-            report.require_condition(
-                actual == expected, "P3_WRONG_TOTAL", period, revision, region_id, expected, actual
-            )
-            if ruleset["algorithm"] == "gb-balancing/2":
-                displaced = [
-                    span for span in displaced_spans if span.region_id == region_id and span.cut_by <= closing_index
-                ]
-                accepted = [convert_span(journal, entries, period, span, 0) for span in spans]
-                accepted += [convert_span(journal, entries, period, span, span.cut_by) for span in displaced]
-                accepted = [
-                    span
-                    for span in sorted(accepted, key=lambda item: item.instruction_index)
-                    if span.end_ms > 0
-                    and span.start_ms < 1000 * PERIOD_S
-                    and not entries[span.instruction_index].is_cease()
-                ]
-                segments, prices = select_market_inputs(journal, period, region_id, last_index, accepted, ruleset)
-                eligible_j = energy["metered_j"] - energy["ineligible_j"]
-                expected = reference_settlement.settle_gb_balancing(accepted, segments, prices, eligible_j, PERIOD_S)
-                actual = {name: int(value) for name, value in region.get("gb_balancing", {}).items()}
-            else:
-                second_energies_j, delivered_j = Counter[int](), Counter[int]()
-                for item in attributed:
-                    second_energies_j[item.second % PERIOD_S] += item.energy_j
-                    delivered_j[item.instruction_index] += item.energy_j
-                in_force = [convert_span(journal, entries, period, span, 0) for span in spans]
-                in_force.sort(key=lambda item: item.instruction_index)
-                expected = reference_settlement.settle_pay_as_instructed(
-                    in_force, second_energies_j, delivered_j, PERIOD_S, ruleset
-                )
-                money = region.get("pay_as_instructed", {})
-                line_fields = ("entry_index", "price", "instructed_j", "delivered_j", "amount_pence")
-                actual = {name: int(value) for name, value in money.items() if name != "lines"}
-                actual["lines"] = [tuple(int(line[name]) for name in line_fields) for line in money.get("lines", [])]
-            actual["net_pence"] = int(region["net_pence"])
-            report.counts["oracle_regions"] += 1
-            report.require_condition(actual == expected, "P4_MONEY", period, revision, region_id, expected, actual)
-
-
-def check_totals(statement: Statement, readings: list[JournalReading], report: Report) -> None:
-    document = statement.document
-    label = f"period={document['period']} revision={document['revision']}"
-    energies_j: dict[str, list[int]] = defaultdict(list)
-    for reading in readings:
-        energies_j[reading.battery_id].append(reading.energy_j)
-    rows = {row["battery_id"]: (int(row["readings_counted"]), int(row["metered_j"])) for row in statement.battery_rows}
-    for battery_id in rows.keys() | energies_j.keys():
-        expected_row = (len(energies_j[battery_id]), sum(energies_j[battery_id]))
-        report.require_condition(
-            rows.get(battery_id) == expected_row, "P3_WRONG_TOTAL", label, battery_id, expected_row
-        )
-    net_pence = sum(int(region["net_pence"]) for region in document["regions"])
-    expected = (len(readings), sum(reading.energy_j for reading in readings), net_pence)
-    actual = (int(document["readings"]["counted"]), int(document["energy"]["metered_j"]), int(document["net_pence"]))
-    report.require_condition(actual == expected, "P3_WRONG_TOTAL", label, expected, actual)
-
-
-def classify_readings(
-    journal: Journal, readings: list[JournalReading], spans: list[Span], parameters: Json
-) -> tuple[dict[str, int], list[JournalReading]]:
-    """Returns a region's `energy` member and its attributed readings (docs/spec/algorithms.md, Readings)."""
-    spans_by_index, grace_s = {span.instruction_index: span for span in spans}, parameters["attribution_grace_s"]
-    energy = dict.fromkeys(("metered_j", "attributed_j", "uninstructed_j", "invalid_reference_j", "ineligible_j"), 0)
-    attributed = []
-    for reading in readings:
-        registration, span = journal.registry[reading.battery_id], spans_by_index.get(reading.instruction_index)
-        is_eligible = (
-            registration.get_expected_count(reading.second // PERIOD_S)
-            and reading.second >= max(registration.enrolled_from_s, registration.time_ms // 1000)
-            and registration.is_within_rating(reading.second, reading.energy_j)
-        )
-        is_in_force = (
-            span and span.start_ms - 1000 * (1 + grace_s) < 1000 * reading.second < span.end_ms + 1000 * grace_s
-        )
-        if is_eligible and is_in_force:
-            attributed.append(reading)
-            energy["attributed_j"] += reading.energy_j
-        else:
-            energy["invalid_reference_j" if reading.instruction_index else "uninstructed_j"] += reading.energy_j
-        energy["metered_j"] += reading.energy_j
-        energy["ineligible_j"] += 0 if is_eligible else reading.energy_j
-    return energy, attributed
-
-
-def convert_span(
-    journal: Journal, entries: dict[int, JournalInstruction], period: int, span: Span, displaced_by: int
-) -> reference_settlement.Span:
-    origin_ms, entry = period * PERIOD_S * 1000, entries[span.instruction_index]
-    levels = journal.splits[entry.index, span.region_id].get_level_profile()
-    points = tuple((entry.start_ms + offset_ms - origin_ms, level_w) for offset_ms, level_w in levels)
-    times_ms = (span.start_ms - origin_ms, span.end_ms - origin_ms)
-    return reference_settlement.Span(entry.index, *times_ms, points, entry.price, displaced_by)
-
-
-def select_market_inputs(
-    journal: Journal,
-    period: int,
-    region_id: str,
-    last_index: int,
-    spans: list[reference_settlement.Span],
-    ruleset: Json,
-) -> tuple[list[tuple[int, ...]], tuple[int, ...]]:
-    """Returns the baseline segments and the offer, bid and system prices that apply at the entry last_index."""
-    fixing_index = spans[0].instruction_index if spans else None
-    segments, prices, system_price = [], None, int(ruleset["parameters"]["provisional_system_price"])
-    for entry in journal.market_entries:
-        if entry.period != period or entry.index > last_index:
-            continue
-        values = [item[1:] for item in entry.values if item[0] == region_id]
-        has_begun = entry.time_ms >= period * PERIOD_S * 1000
-        if entry.entry_type == 34:
-            system_price = entry.values[0][0]
-        elif not values or entry.index >= (fixing_index or math.inf):
-            continue
-        elif entry.entry_type == 32 and not has_begun:
-            segments = values
-        elif entry.entry_type == 33 and (not has_begun or (fixing_index and not prices)):
-            prices = values[-1]
-    return segments, (*(prices or [spans[0].price if spans else 0] * 2), system_price)
-
-
 def check_run(history: History, journal: Journal, report: Report) -> None:
     """P4 and P5: hash chains, both verifiers, recovery after each fault, and a non-empty history."""
     for error in journal.integrity_errors:
@@ -452,6 +325,7 @@ def check_run(history: History, journal: Journal, report: Report) -> None:
 CHECKS = [
     check_outcomes,
     check_order,
+    check_sequences,
     booking_checks.check_decisions,
     booking_checks.check_spans,
     booking_checks.check_queries,
@@ -472,6 +346,6 @@ CHECKS = [
     check_readings,
     check_rulesets,
     check_revisions,
-    check_statements,
+    statement_checks.check_statements,
     check_run,
 ]

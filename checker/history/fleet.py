@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import pickle
 import random
 from dataclasses import dataclass
@@ -9,7 +10,9 @@ from itertools import pairwise
 from pathlib import Path
 
 from .records import (
+    CLOSE_GRACE_S,
     MAX_CLOCK_DRIFT,
+    METER_STEP_J,
     PERIOD_S,
     Attachment,
     Enrolment,
@@ -30,13 +33,15 @@ LINK_PROFILES = {
     "cellular": LinkProfile(0.015, 0.05, 0.015, 0.005),
     "slow": LinkProfile(0.09, 0.15, 0.03, 0.005),
 }
-HUB_FEATURES = {"hub-0": None, "hub-1": 0b101}
-CONTINUATION_FEATURE = 1
+HUB_FEATURES = {"hub-0": None, "hub-1": 0b1101}
+HOME_REGIONS = ("west", "booked-b", "calm-c")
+CONTINUATION_FEATURE, REASON_CODE_FEATURE = 1, 8
 LATE_BATTERY_COUNT = 6
 MAX_BACKOFF_S = 4  # Every failed attempt on loopback is refused or times out without work for a gateway.
-EARLY_READING_LEAD_S = 45
+EARLY_READING_LEAD_S = 20
 DRAIN_TIMEOUT_S = 90
 UNREQUESTED_CONTINUATION = "a continuation for firmware without that feature"
+UNREQUESTED_REASON_CODE = "a PUBACK for uncommitted readings, to a client that did not ask for reason codes"
 
 
 @dataclass(frozen=True)
@@ -53,14 +58,15 @@ def create_enrolments(battery_count: int, generator: random.Random) -> dict[str,
     for index, region_id in enumerate(region_ids[:battery_count]):
         is_enrolled_late = index >= battery_count - LATE_BATTERY_COUNT
         hub_id = generator.choice(list(HUB_FEATURES)) if index % 3 == 2 and not is_enrolled_late else ""
-        features = HUB_FEATURES[hub_id] if hub_id else generator.choice((None, None, 0, 0b001, 0b011, 0b101, 0b111))
+        features = HUB_FEATURES[hub_id] if hub_id else generator.choice((None, None, 0, 0b001, 0b011, 0b101, 0b1111))
         gain = generator.choices((1.0, generator.uniform(0.75, 0.95), 0.0), (74, 25, 1))[0]
         link_class = "broadband" if hub_id else generator.choices(list(LINK_PROFILES), [20, 35, 40, 5])[0]
         rating_w = generator.choice([3_600, 5_000, 11_000, 50_000, 250_000]) + index
         battery_id = f"b{index:04}"
-        enrolments[battery_id] = Enrolment(
-            battery_id, region_id, rating_w, 3 * rating_w, hub_id, link_class, features, gain, is_enrolled_late
-        )
+        meter_step_j = generator.choices((1, 3600, METER_STEP_J), (7, 2, 1))[0]
+        home_w = generator.randint(-300, 900) if region_id in HOME_REGIONS else 0
+        behaviour = (link_class, features, gain, is_enrolled_late, meter_step_j, home_w)
+        enrolments[battery_id] = Enrolment(battery_id, region_id, rating_w, 3 * rating_w, hub_id, *behaviour)
     return enrolments
 
 
@@ -72,9 +78,9 @@ class Battery:
         self.clock_rate = 1 + generator.uniform(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT)
         self.charge_j = enrolment.capacity_wh * 3600 * generator.uniform(0.3, 0.7)
         self.unmetered_setpoints: list[Setpoint] = []
-        self.used_energies: set[tuple[int, int]] = set()
+        self.unreported_j = 0
         self.held_setpoint: Setpoint | None = None
-        self.early_seconds: set[int] = set()
+        self.early_readings: dict[int, Reading] = {}
         self.limit_w = 2 * enrolment.rating_w
         self.restart_device(0)
 
@@ -174,8 +180,8 @@ class Battery:
         return True
 
     def measure_second(self, second: int) -> Reading:
-        """Integrates the followed power, and adds noise that makes energy_j unique in the battery's period."""
-        energy, instruction_index = 0.0, 0
+        """Integrates the followed power and the home's own use, with noise, in whole steps of the meter."""
+        energy, followed_s, instruction_index = 0.0, 0.0, 0
         for setpoint in self.unmetered_setpoints:
             for (first_ms, first_w), (last_ms, last_w) in pairwise(setpoint.profile):
                 origin = setpoint.starts_at + first_ms / 1000
@@ -184,26 +190,31 @@ class Battery:
                 if end > start:
                     fraction = ((start + end) / 2 - origin) * 1000 / (last_ms - first_ms)
                     energy += (end - start) * (first_w + (last_w - first_w) * fraction)
+                    followed_s += end - start
                     instruction_index = setpoint.instruction_index
         self.unmetered_setpoints = [item for item in self.unmetered_setpoints if item.followed_until > second + 1]
-        energy_j = round(energy * self.enrolment.gain) + self.generator.randint(-20, 20)
-        while (second // PERIOD_S, energy_j) in self.used_energies:
-            energy_j += self.generator.choice((-1, 1))
-        self.used_energies.add((second // PERIOD_S, energy_j))
+        energy = energy * self.enrolment.gain + (1 - followed_s) * self.enrolment.home_w
+        self.unreported_j += round(energy) + self.generator.randint(-20, 20)
+        energy_j = int(self.unreported_j / self.enrolment.meter_step_j) * self.enrolment.meter_step_j
+        self.unreported_j -= energy_j
         self.charge_j -= energy_j
         return Reading(self.enrolment.battery_id, second, energy_j, instruction_index)
 
 
 class Session(MqttConnection):
     def __init__(self, client: "FleetClient", gateway_index: int) -> None:
-        super().__init__(LINK_PROFILES[client.batteries[0].enrolment.link_class], client.generator)
+        enrolment = client.batteries[0].enrolment
+        requests_problem_information = client.generator.random() < 0.5
+        super().__init__(LINK_PROFILES[enrolment.link_class], client.generator, requests_problem_information)
+        self.accepts_reason_codes = requests_problem_information or (enrolment.features or 0) & REASON_CODE_FEATURE
         self.client = client
+        self.batteries = client.generator.sample(client.batteries, len(client.batteries))  # By slot.
         self.setup_finished = asyncio.Event()
         self.gateway_index = gateway_index
         self.attached_slots: dict[int, Attachment] = {}
         self.has_failover_advice = False
         self.unacknowledged: dict[int, tuple[float, list[Reading]]] = {}
-        self.refusals: dict[tuple[int, int], str] = {}
+        self.refusals: dict[tuple[str, int], str] = {}
         self.opened_at = self.progress_at = get_time()
         self.credit_requested_at = 0.0
 
@@ -211,7 +222,7 @@ class Session(MqttConnection):
         replies: list[Json] = []
         for record in records:
             slot = record.get("slot", 0)
-            battery = self.client.batteries[slot]
+            battery = self.batteries[slot]
             match record["type"]:
                 case "time" if self.client.is_hub:
                     slots = set(range(len(self.client.batteries))) - self.attached_slots.keys()
@@ -254,14 +265,15 @@ class Session(MqttConnection):
                     self.credit_requested_at = 0
                     self.send_backlog(record["reading_count"])
                 case "reading_refused":
-                    self.refusals[slot, record["second"]] = record["reason"]
+                    battery_id = record["battery_id"] if self.client.is_hub else battery.enrolment.battery_id
+                    self.refusals[battery_id, record["second"]] = record["reason"]
                 case "error":
                     self.handle_error(record["message"])
         if replies:
             self.publish_records("report", replies)
 
     def create_attach(self, slot: int) -> Json:
-        return {"type": "attach", "slot": slot, "battery_id": self.client.batteries[slot].enrolment.battery_id}
+        return {"type": "attach", "slot": slot, "battery_id": self.batteries[slot].enrolment.battery_id}
 
     def send_backlog(self, credit_count: int) -> None:
         backlog = self.client.backlog
@@ -286,11 +298,11 @@ class Session(MqttConnection):
             records.append(
                 {
                     "type": "reading",
-                    "slot": self.client.slots[reading.battery_id],
                     "second": reading.second,
                     "energy_j": reading.energy_j + difference_j * is_conflicting,
                     "instruction_index": reading.instruction_index,
                 }
+                | ({"battery_id": reading.battery_id} if self.client.is_hub else {})
             )
         packet_id = self.publish_records(topic, records, qos=int(bool(readings)))
         if readings:
@@ -300,11 +312,11 @@ class Session(MqttConnection):
         self.progress_at = get_time()
         _, readings = self.unacknowledged.pop(packet_id)
         if reason_code not in (0x00, 0x83):
-            self.handle_error(f"PUBACK reason_code={reason_code:#x}")
+            self.handle_error(f"PUBACK {reason_code=:#x}" if self.accepts_reason_codes else UNREQUESTED_REASON_CODE)
             self.client.backlog += readings
             return
         for reading in readings:
-            reason = self.refusals.get((self.client.slots[reading.battery_id], reading.second))
+            reason = self.refusals.get((reading.battery_id, reading.second))
             if reason_code == 0x83 and reason:
                 reading.refusal_reason = reason
             else:
@@ -341,7 +353,6 @@ class FleetClient:
         self.plan = plan
         self.history = history
         self.batteries = [Battery(enrolment, history, self.generator) for enrolment in enrolments]
-        self.slots = {enrolment.battery_id: slot for slot, enrolment in enumerate(enrolments)}
         self.is_hub = bool(enrolments[0].hub_id)
         self.context = create_tls_context(credentials_directory)
         self.ports = self.generator.sample(
@@ -351,6 +362,7 @@ class FleetClient:
         self.session: Session | None = None
         self.backlog: list[Reading] = []
         self.readings: list[Reading] = []
+        self.withheld_readings: list[Reading] = []
         self.link_down_until = 0.0
         self.backoff_s = 1
         self.is_measuring = True
@@ -407,8 +419,12 @@ class FleetClient:
                 await asyncio.sleep(outage.started_at - get_time())
                 self.interrupt_link(outage.duration_s)
                 await asyncio.sleep(outage.duration_s)
-                self.backlog += self.generator.sample(self.backlog, len(self.backlog) // 3)
-                self.backlog += self.generator.sample(self.readings, len(self.readings) // 5)
+                self.repeat_readings(self.generator.sample(self.backlog, len(self.backlog) // 3))
+                self.repeat_readings(self.generator.sample(self.readings, len(self.readings) // 5))
+
+    def repeat_readings(self, readings: list[Reading]) -> None:
+        """Omits early readings, because a repeat after their second would outrank them."""
+        self.backlog += [reading for reading in readings if not reading.is_early]
 
     async def report_seconds(self) -> None:
         phase_s = self.generator.uniform(0.01, 0.9)
@@ -419,15 +435,18 @@ class FleetClient:
             is_measuring = self.is_measuring and self.is_enrolled
             readings = self.create_readings(second, session is not None) if is_measuring else []
             self.readings += readings
+            self.release_withheld_readings()
             second += 1
             if session is None:
                 self.backlog += readings
                 continue
-            slots = [slot for slot in session.attached_slots if get_time() >= self.batteries[slot].booted_at]
+            slots = [slot for slot in session.attached_slots if get_time() >= session.batteries[slot].booted_at]
             if slots or readings:
-                session.send_readings("report", readings, [self.batteries[slot].create_status(slot) for slot in slots])
+                session.send_readings(
+                    "report", readings, [session.batteries[slot].create_status(slot) for slot in slots]
+                )
             if readings and self.generator.random() < 0.05:
-                self.backlog += self.generator.choices(self.readings, k=3 * len(self.batteries))
+                self.repeat_readings(self.generator.choices(self.readings, k=3 * len(self.batteries)))
             if self.backlog and get_time() - session.credit_requested_at > 10:
                 session.credit_requested_at = get_time()
                 session.publish_records("report", [{"type": "credit_request", "reading_count": len(self.backlog)}])
@@ -438,25 +457,43 @@ class FleetClient:
             if second < battery.booted_at:
                 continue
             reading = battery.measure_second(second)
-            if second in battery.early_seconds:
+            if early_reading := battery.early_readings.pop(second, None):
+                readings += self.correct_early_reading(early_reading, reading)
                 continue
             reading.was_connected, reading.was_link_up = is_connected, second >= self.link_down_until
             readings.append(reading)
             draw = self.generator.random()
             if draw < 0.001:
-                reading.is_valid, reading.energy_j = False, 2 * battery.enrolment.rating_w
+                reading.is_valid, reading.energy_j = False, 2 * (battery.enrolment.rating_w + METER_STEP_J)
             elif draw < 0.002:
                 readings.append(Reading(reading.battery_id, second + 86_400, 7, 0, is_valid=False))
             elif draw < 0.005:
                 asyncio.get_running_loop().call_later(self.generator.random(), self.reboot_battery, battery)
-            elif draw < 0.0055 and second + EARLY_READING_LEAD_S < self.plan.early_readings_until:
-                early_reading = Reading(reading.battery_id, second + EARLY_READING_LEAD_S, 3, 0)
-                battery.early_seconds.add(early_reading.second)
+            elif draw < 0.008 and second + EARLY_READING_LEAD_S < self.plan.early_readings_until:
+                early_reading = Reading(reading.battery_id, second + EARLY_READING_LEAD_S, 3, 0, is_early=True)
+                battery.early_readings[early_reading.second] = early_reading
                 self.readings.append(early_reading)
                 self.backlog.append(early_reading)
-            elif draw < (0.02 if battery.is_limited() else 0.009) and battery.enrolment.features is not None:
+            elif draw < (0.02 if battery.is_limited() else 0.0115) and battery.enrolment.features is not None:
                 battery.change_power_limit()
         return readings
+
+    def correct_early_reading(self, early_reading: Reading, reading: Reading) -> list[Reading]:
+        """Returns reading if it is to be sent live. It may instead be sent after its period's seal, or never."""
+        variant = self.generator.choice(("live", "late", "never"))
+        if variant == "never" or (early_reading.acknowledged_at or math.inf) > reading.second - CLOSE_GRACE_S:
+            return []
+        early_reading.is_displaced = True
+        if variant == "live":
+            return [reading]
+        self.withheld_readings.append(reading)
+        return []
+
+    def release_withheld_readings(self) -> None:
+        deadline = get_time() - PERIOD_S - 2 * CLOSE_GRACE_S if self.is_measuring else math.inf
+        while self.withheld_readings and self.withheld_readings[0].second < deadline:
+            self.readings.append(self.withheld_readings.pop(0))
+            self.backlog.append(self.readings[-1])
 
     def reboot_battery(self, battery: Battery) -> None:
         downtime_s = self.generator.choice((0, 0, 1, 4))
@@ -466,7 +503,8 @@ class FleetClient:
             self.interrupt_link(downtime_s)
 
     def is_drained(self) -> bool:
-        return not self.backlog and all(item.acknowledged_at or item.refusal_reason for item in self.readings)
+        has_unsent = self.backlog or self.withheld_readings
+        return not has_unsent and all(item.acknowledged_at or item.refusal_reason for item in self.readings)
 
 
 @dataclass(frozen=True)

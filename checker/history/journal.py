@@ -14,7 +14,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from .records import PERIOD_S, Json
+from .records import METER_STEP_J, PERIOD_S, Json
 from .transports import decode_varint
 
 T = TypeVar("T")
@@ -68,6 +68,7 @@ class JournalReading(NamedTuple):
     energy_j: int
     instruction_index: int
     seal_number: int
+    is_early: bool
 
 
 @dataclass(frozen=True)
@@ -181,13 +182,25 @@ class Registration:
         moves = sorted((item for item in self.moves if item[0] <= period), key=lambda item: item[0])
         return moves[-1][1] if moves else self.region_id
 
-    def is_within_rating(self, second: int, energy_j: int) -> bool:
-        _, charge_w, discharge_w = [self.ratings[0], *(item for item in self.ratings if item[0] // 1000 < second)][-1]
-        return -110 * charge_w <= 100 * energy_j <= 110 * discharge_w
+    def get_rating(self, second: int) -> tuple[int, int]:
+        """Returns max_charge_w and max_discharge_w."""
+        return [self.ratings[0], *(item for item in self.ratings if item[0] // 1000 < second)][-1][1:]
 
-    def get_expected_count(self, period: int) -> int:
+    def is_within_rating(self, second: int, energy_j: int) -> bool:
+        charge_w, discharge_w = self.get_rating(second)
+        return -110 * charge_w - 100 * METER_STEP_J <= 100 * energy_j <= 110 * discharge_w + 100 * METER_STEP_J
+
+    def get_expected_seconds(self, period: int) -> range:
         first_s = max(period * PERIOD_S, self.enrolled_from_s)
-        return 0 if self.retired_period <= period else max(0, (period + 1) * PERIOD_S - first_s)
+        return range(first_s, first_s if self.retired_period <= period else (period + 1) * PERIOD_S)
+
+    def get_enrolled_seconds(self, period: int) -> range:
+        seconds = self.get_expected_seconds(period)
+        return range(max(seconds.start, self.time_ms // 1000), seconds.stop)
+
+    def is_eligible(self, reading: JournalReading) -> bool:
+        is_enrolled = reading.second in self.get_enrolled_seconds(reading.second // PERIOD_S)
+        return is_enrolled and self.is_within_rating(reading.second, reading.energy_j)
 
     def get_placement(self, index: int) -> Placement | None:
         return next((item for item in self.placements if item.first_index <= index < item.end_index), None)
@@ -461,25 +474,27 @@ def parse_instruction(journal: Journal, decoder: Decoder, header: Header, entry_
 
 
 def parse_market_entry(journal: Journal, decoder: Decoder, header: Header) -> None:
-    def read_baseline_segment() -> tuple[Any, ...]:
-        region_id = journal.region_ids[decoder.read_int32()]
-        return region_id, decoder.read_int32(), decoder.read_int32(), decoder.read_int64(), decoder.read_int64()
+    def read_region_id() -> str:
+        return journal.region_ids[decoder.read_int32()]
 
-    def read_prices() -> tuple[Any, ...]:
-        return journal.region_ids[decoder.read_int32()], decoder.read_int64(), decoder.read_int64()
+    def read_integers(codes: str) -> tuple[int, ...]:
+        return struct.unpack(f"<{codes}", decoder.read_raw(struct.calcsize(f"<{codes}")))
 
+    record_readers: dict[int, Callable[[], tuple[Any, ...]]] = {
+        32: lambda: (read_region_id(), *read_integers("iiqq")),
+        33: lambda: (read_region_id(), *read_integers("qq")),
+        54: lambda: (read_region_id(), decoder.read_list(lambda: read_integers("iqqq"))),
+        55: lambda: (read_region_id(), *read_integers("qqq")),
+        56: lambda: (journal.battery_ids[decoder.read_int32()],),
+    }
     _, period = decoder.read_text(), decoder.read_int64()
-    values: list[tuple[Any, ...]]
-    if header.entry_type == 34:
-        values = [(decoder.read_int64(),)]
-    else:
-        values = decoder.read_list(read_baseline_segment if header.entry_type == 32 else read_prices)
+    values = [read_integers("q")] if header.entry_type == 34 else decoder.read_list(record_readers[header.entry_type])
     journal.market_entries.append(MarketEntry(header.entry_index, header.time_ms, header.entry_type, period, values))
 
 
 def parse_readings(journal: Journal, decoder: Decoder, period: int, seal_number: int) -> None:
     decoder.read_varint()  # reading count
-    instruction_index = 0
+    instruction_index, rows = 0, []
     for _ in range(decoder.read_varint()):
         instruction_index += decoder.read_varint()
         size = decoder.read_varint()
@@ -488,7 +503,9 @@ def parse_readings(journal: Journal, decoder: Decoder, period: int, seal_number:
             battery_index += battery_delta
             second_offset = second_value if battery_delta else second_offset + 1 + second_value
             battery_id, second = journal.battery_ids[battery_index], period * PERIOD_S + second_offset
-            journal.readings.append(JournalReading(battery_id, second, energy_j, instruction_index, seal_number))
+            rows.append((battery_id, second, energy_j, instruction_index))
+    is_early = decoder.data[decoder.position :] == b"\1"
+    journal.readings += [JournalReading(*row, seal_number, is_early) for row in rows]
 
 
 def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: bytes, seal_number: int) -> None:
@@ -518,7 +535,7 @@ def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: by
                 key = (decoder.read_int64(), journal.region_ids[decoder.read_int32()], bool(decoder.read_byte()))
                 bitmaps = [int.from_bytes(decoder.read_bytes(), "little") for _ in range(5)]
                 journal.deliveries.append(Delivery(header.entry_index, header.time_ms, *key, *bitmaps))
-        case 32 | 33 | 34:
+        case 32 | 33 | 34 | 54 | 55 | 56:
             parse_market_entry(journal, decoder, header)
         case 45:
             _, _, issued_at_ms = decoder.read_text(), decoder.read_text(), decoder.read_int64()

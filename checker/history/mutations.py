@@ -3,8 +3,9 @@
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-from . import booking_checks, checks, delivery_checks
+from . import booking_checks, checks, delivery_checks, statement_checks
 from .api_clients import TWO_NODE
+from .fleet import UNREQUESTED_REASON_CODE
 from .journal import Delivery, Journal, Split
 from .records import AdminCommand, Attempt, DiskSample, History, Json, PowerLimit, QuorumLoss, Submission
 from .report import Report
@@ -66,7 +67,9 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     samples = [DiskSample(acceptance.completed_at + 1, replicas)]
     yield "P1_NOT_ON_MAJORITY", checks.check_quorums, replace(history, disk_samples=samples)
 
-    first, second = [item for item in journal.readings if item.battery_id == setpoint.battery_id][:2]
+    first, second = [item for item in journal.readings if item.battery_id == setpoint.battery_id and not item.is_early][
+        :2
+    ]
     late_readings = [item._replace(seal_number=item.seal_number + 1) for item in journal.readings]
     yield "MT8_NOT_IN_REVISION_0", checks.check_readings, replace(journal, readings=late_readings)
     refused_readings = [replace(item, refusal_reason="after_retirement") for item in history.readings[:1]]
@@ -79,7 +82,7 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     remaining = [item for item in journal.readings if item not in (first, second)]
     yield "P3_READING_LOST", checks.check_readings, replace(journal, readings=remaining + [first])
     yield "P3_JOURNALED_TWICE", checks.check_readings, replace(journal, readings=journal.readings + [first])
-    yield "P3_WRONG_TOTAL", checks.check_statements, replace(journal, readings=journal.readings + [first])
+    yield "P3_WRONG_TOTAL", statement_checks.check_statements, replace(journal, readings=remaining + [first])
     # The battery's count and sum stay the same, so only a comparison by reading detects this.
     shifted = [first._replace(energy_j=first.energy_j + 1), second._replace(energy_j=second.energy_j - 1)]
     yield "P3_WRONG_VALUE", checks.check_readings, replace(journal, readings=remaining + shifted)
@@ -96,8 +99,17 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     attempts = [(period, replace(attempt, status=422)) for period, attempt in history.ruleset_attempts]
     yield "P4_RULESET_WRONGLY_REFUSED", checks.check_rulesets, replace(history, ruleset_attempts=attempts)
     doubled = [replace(item, price=2 * item.price) for item in journal.instructions]
-    # Under gb-balancing/2, an instruction's price applies only where there are no market entries.
-    yield "P4_MONEY", checks.check_statements, replace(journal, instructions=doubled, market_entries=[])
+    # Under gb-balancing, an instruction's price applies only where there are no market entries.
+    yield "P4_MONEY", statement_checks.check_statements, replace(journal, instructions=doubled, market_entries=[])
+    yield "P4_NO_BASELINE", statement_checks.check_statements, replace(journal, market_entries=[])
+    descending = [replace(item, sequence=("client", 2**40 - item.index)) for item in journal.instructions]
+    yield "P1_SEQUENCE_REORDERED", checks.check_sequences, replace(journal, instructions=descending)
+    orphans = [replace(item, predecessor_ids={"never-sent"}) for item in history.submissions]
+    yield "P1_PREDECESSOR_PASSED", checks.check_sequences, replace(history, submissions=orphans)
+    errors = [(history.started_at, first.battery_id, UNREQUESTED_REASON_CODE)]
+    yield "P3_PUBACK_WITHOUT_COMMIT", checks.check_readings, replace(history, protocol_errors=errors)
+    early_readings = [item._replace(is_early=True) for item in journal.readings]
+    yield "P3_READING_LOST", checks.check_readings, replace(journal, readings=early_readings)
     yield from generate_booking_mutations(history, journal)
     yield from generate_delivery_mutations(history, journal)
 

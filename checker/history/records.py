@@ -10,6 +10,8 @@ CLOSE_GRACE_S = 5
 DELIVERY_WINDOW_S = 0.25
 HOLD_TIMEOUT_S = 15
 MAX_CLOCK_DRIFT = 0.001
+METER_STEP_J = 36_000
+PAY_AS_INSTRUCTED, GB_BALANCING = "pay-as-instructed/4", "gb-balancing/3"
 
 Json = dict[str, Any]
 
@@ -33,6 +35,8 @@ class Enrolment:
     features: int | None = None  # The `features` of extended_status, or None for firmware that sends `status`.
     gain: float = 1.0  # The fraction of its setpoint that the battery delivers.
     is_enrolled_late: bool = False
+    meter_step_j: int = 1
+    home_w: int = 0  # The output while the battery follows no setpoint.
 
 
 @dataclass(slots=True)
@@ -42,6 +46,8 @@ class Reading:
     energy_j: int
     instruction_index: int
     is_valid: bool = True
+    is_early: bool = False  # Whether it was created long before its second.
+    is_displaced: bool = False  # Whether it is early, and the battery later reported another value on time.
     was_connected: bool = False
     was_link_up: bool = False
     send_count: int = 0
@@ -110,11 +116,15 @@ class Submission:
     is_feasible: bool
     sent_at: float
     attempts: list[Attempt] = field(default_factory=list)
+    predecessor_ids: set[str] = field(default_factory=set)  # The `after` of each attempt, or "" for one without.
     conflicting_attempts: list[Attempt] = field(default_factory=list)
     lookups: list[Attempt] = field(default_factory=list)
 
     def get_id(self) -> str:
         return str(self.request["instruction_id"])
+
+    def get_sequence(self) -> tuple[str, int] | None:
+        return (self.request["client_id"], self.request["sequence"]) if "sequence" in self.request else None
 
     def get_acceptance(self) -> Attempt | None:
         """Returns the earliest acceptance. attempts is in order of completion."""

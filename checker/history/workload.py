@@ -117,8 +117,7 @@ async def run_clients(
         observers.append(group.create_task(change_ruleset(cluster, history, options.duration_s / 2)))
         senders.append(group.create_task(administrator.change_fleet()))
         end_time = get_time() + options.duration_s
-        if options.is_gb_balancing:
-            senders.append(group.create_task(import_market_inputs(cluster, history, options.seed, end_time)))
+        senders.append(group.create_task(import_market_inputs(cluster, history, options.seed, end_time)))
         await injector.inject_faults(options.fault_names, end_time)
         await asyncio.sleep(5)
         administrator.is_running = False

@@ -522,6 +522,13 @@ async def start_gb_balancing(cluster: Cluster, history: History) -> None:
     await publish_ruleset(cluster, history, create_gb_ruleset(30, 9_550_000), int(get_time() + 3) // PERIOD_S + 1)
 
 
+async def import_first_baselines(cluster: Cluster, history: History, seed: int) -> None:
+    """Runs before the first instruction, because instructions soon fix the baselines of every region."""
+    client, generator = cluster.create_api_clients("administrator")[0], random.Random(f"{seed}-baselines")
+    for _ in range(3):
+        await import_market_input(client, history, "baselines", generator)
+
+
 async def import_market_inputs(cluster: Cluster, history: History, seed: int, end_time: float) -> None:
     generator, clients = random.Random(f"{seed}-market"), cluster.create_api_clients("administrator")
     while get_time() + 10 < end_time:

@@ -24,6 +24,7 @@ from .api_clients import (
     create_ruleset,
     download_statements,
     follow_events,
+    import_first_baselines,
     import_market_inputs,
     read_final_feeds,
     sample_regions,
@@ -106,6 +107,7 @@ async def run_clients(
     if options.is_gb_balancing:
         await start_gb_balancing(cluster, history)
     await change_ruleset(cluster, history, 0)
+    await import_first_baselines(cluster, history, options.seed)
     injector = FaultInjector(cluster, history, operators, options.seed)
     await asyncio.sleep(5)  # Batteries connect and report before the first instruction.
     async with asyncio.TaskGroup() as group:

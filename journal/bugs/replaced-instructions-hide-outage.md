@@ -7,6 +7,10 @@
 **Fix.** Every ended span is decided for its region, once its setpoints are final. `DeliveryGaps` holds each region's run of adjacent spans without delivery, and a span is missed if that run has
 reached 3 s by its end. A cancellation's stops are spans like those of a cease.
 
+**What the first fix missed.** It took any idle battery as evidence of a stop. The unit tests disconnected whole regions and passed. On a running cluster, a sparse split had given
+power to one battery of four, and the three idle ones hid the missed stop. A stop now keeps the setpoints that it replaces, and idle batteries count only if they include all that had power.
+Those columns are decoded only if no battery confirms.
+
 **Rejected by argument.**
 
 - Also reporting the spans of a run's first 3 s. Every skipped instruction of a burst would have to wait for its successors' outcomes.

@@ -401,6 +401,34 @@ class UnsentInstructionTest {
   }
 
   @Test
+  void idleBatteriesDoNotHideAStopThatMissedTheRunningOne() {
+    connectInverters();
+    fixture.requireAccepted(fixture.createRequest("running", 1_000, "west"));
+    fixture.runForMillis(4_000);
+    assertEquals(0, fixture.sumPowerWatts("west-0") * fixture.sumPowerWatts("west-1"));
+    fixture.dropsSetpoints = true;
+    fixture.dropsRenewals = true;
+    cancelInstruction("running");
+    fixture.runForMillis(6_000);
+
+    assertEquals(1_000, fixture.sumPowerWatts("west"));
+    assertEquals(List.of("cancel"), listUnconfirmedIds());
+  }
+
+  @Test
+  void doesNotReportACeaseOfSetpointsThatWereNeverSent() {
+    connectInverters();
+    var _ =
+        fixture.startSubmission(fixture.createRequest("skipped", 1_000, "west"), Optional.empty());
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "cease", fixture.simulation.getTimeMillis(), List.of("west"), 0, 0, 1));
+    fixture.runForMillis(10_000);
+
+    assertFalse(hasDeliveryFailureEvent());
+  }
+
+  @Test
   void doesNotReportADeliveredCancellation() {
     fixture.requireAccepted(fixture.createRequest("running", 1_000, "north"));
     fixture.runForMillis(4_000);

@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Applies committed instructions and cancellations to the schedule, the feed and the delivery. */
 final class InstructionApplier {
@@ -117,6 +118,8 @@ final class InstructionApplier {
   void applyCancellation(EntryHeader header, Cancellation cancellation) {
     List<Displacement> displaced = cutSchedule(header, cancellation);
     for (RegionSplit stop : cancellation.stops()) {
+      Optional<Schedule.Assignment> previous =
+          state.getSchedule().findAssignment(stop.regionIndex());
       assignSetpoints(
           header,
           cancellation.targetIndex(),
@@ -126,7 +129,7 @@ final class InstructionApplier {
       state
           .getUnsent()
           .addCancellationStop(
-              state.getSchedule().findAssignment(stop.regionIndex()).orElseThrow());
+              state.getSchedule().findAssignment(stop.regionIndex()).orElseThrow(), previous);
     }
     addEvent(
         header,
@@ -243,18 +246,18 @@ final class InstructionApplier {
       int[] offsetsMillis,
       RegionSplit split) {
     var profile = new Profile(startMillis, offsetsMillis, split.computeSetpointWatts());
+    Optional<Schedule.Assignment> previous =
+        state.getSchedule().findAssignment(split.regionIndex());
     long startIndex =
-        state
-            .getSchedule()
-            .findAssignment(split.regionIndex())
-            .filter(previous -> previous.instructionIndex() == instructionIndex)
+        previous
+            .filter(earlier -> earlier.instructionIndex() == instructionIndex)
             .map(Schedule.Assignment::startIndex)
             .orElse(header.index());
     var assignment =
         new Schedule.Assignment(
             header.index(), instructionIndex, startIndex, header.timeMillis(), profile, split);
     state.getSchedule().setAssignment(assignment);
-    state.getUnsent().addAssignment(state.getSchedule(), assignment);
+    state.getUnsent().addAssignment(state.getSchedule(), assignment, previous);
     delivery.setCurrentSetpoints(assignment.toRegionSetpoints());
   }
 

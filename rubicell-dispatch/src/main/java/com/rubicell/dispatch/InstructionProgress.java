@@ -84,7 +84,8 @@ final class InstructionProgress {
       List<Schedule.Assignment> openAssignments,
       @Since(6) List<DeliveryKey> briefKeys,
       @Since(6) boolean needsPower,
-      @Since(6) List<EndedSpan> missedSpans) {}
+      @Since(6) List<EndedSpan> missedSpans,
+      @Since(6) List<Schedule.Assignment> stoppedAssignments) {}
 
   private final Map<Integer, Evidence> evidenceByRegion = new TreeMap<>();
 
@@ -99,6 +100,9 @@ final class InstructionProgress {
   /** The same, after {@link #discardColumns}. */
   private final NavigableSet<DeliveryKey> briefKeys = new TreeSet<>();
 
+  /** By region, the setpoints with power that open setpoints of 0 W have replaced. */
+  private final Map<Integer, Schedule.Assignment> stoppedByRegion = new TreeMap<>();
+
   /** Whether an ended span had power. */
   private boolean needsPower;
 
@@ -112,6 +116,7 @@ final class InstructionProgress {
     snapshot.poweredSpans().forEach(progress::addEndedSpan);
     progress.missedSpans.addAll(snapshot.missedSpans());
     progress.briefKeys.addAll(snapshot.briefKeys());
+    snapshot.stoppedAssignments().forEach(progress::addStoppedAssignment);
     return progress;
   }
 
@@ -125,7 +130,8 @@ final class InstructionProgress {
         List.copyOf(openAssignments.values()),
         List.copyOf(briefKeys),
         needsPower,
-        List.copyOf(missedSpans));
+        List.copyOf(missedSpans),
+        List.copyOf(stoppedByRegion.values()));
   }
 
   void addAssignment(Schedule.Assignment assignment) {
@@ -142,6 +148,11 @@ final class InstructionProgress {
   void discardColumns() {
     briefKeys.addAll(openAssignments.keySet());
     openAssignments.clear();
+    stoppedByRegion.clear();
+  }
+
+  void addStoppedAssignment(Schedule.Assignment stopped) {
+    stoppedByRegion.put(stopped.split().regionIndex(), stopped);
   }
 
   /** Returns whether the record is one of open setpoints. */
@@ -158,15 +169,28 @@ final class InstructionProgress {
     addEvidence(
         key.regionIndex(),
         new Evidence(
-            hasBit(delivery.applied()) || hasBit(record.continued()) || hasBit(record.idle()),
+            hasBit(delivery.applied()) || hasBit(record.continued()) || isIdleAsRequired(record),
             hasBit(delivery.unconfirmed()),
             hasStarted ? entryMillis : NEVER,
             !hasStarted && hasPower(assignment, delivery.unconfirmed())));
     if (hasStarted || delivery.closed()) {
       openAssignments.remove(key);
       briefKeys.remove(key);
+      stoppedByRegion.remove(key.regionIndex());
     }
     return true;
+  }
+
+  /** Idle batteries show nothing of a stop, unless they include all those that it must stop. */
+  private boolean isIdleAsRequired(SparseDeliveryEntry.Region record) {
+    Schedule.Assignment stopped = stoppedByRegion.get(record.delivery().regionIndex());
+    if (stopped == null || !hasBit(record.idle())) {
+      return hasBit(record.idle());
+    }
+    var otherOffsets = new BitSet();
+    otherOffsets.set(0, IntColumn.countValues(stopped.split().columns().getFirst()));
+    otherOffsets.andNot(BitSet.valueOf(record.idle()));
+    return !hasPower(stopped, otherOffsets.toByteArray());
   }
 
   void addEvidence(int regionIndex, Evidence evidence) {
@@ -284,13 +308,15 @@ final class InstructionProgress {
     return IntStream.range(0, bitmap.length).anyMatch(index -> bitmap[index] != 0);
   }
 
+  /** A battery that is held at 0 W counts too, because that changes its output. */
   private static boolean hasPower(Schedule.@Nullable Assignment assignment, byte[] bitmap) {
     if (assignment == null || !hasBit(bitmap)) {
       return hasBit(bitmap);
     }
     BitSet offsets = BitSet.valueOf(bitmap);
-    return assignment.split().columns().stream()
-        .map(IntColumn::decode)
-        .anyMatch(watts -> offsets.stream().anyMatch(offset -> watts[offset] != 0));
+    return offsets.intersects(BitSet.valueOf(assignment.split().heldOffsets()))
+        || assignment.split().columns().stream()
+            .map(IntColumn::decode)
+            .anyMatch(watts -> offsets.stream().anyMatch(offset -> watts[offset] != 0));
   }
 }

@@ -18,9 +18,11 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -109,15 +111,28 @@ public final class UnsentInstructions {
   }
 
   /** Ignores the stops that carry an instruction's index after its span. */
-  void addAssignment(Schedule schedule, Schedule.Assignment assignment) {
+  void addAssignment(
+      Schedule schedule, Schedule.Assignment assignment, Optional<Schedule.Assignment> previous) {
     if (isInForce(schedule, assignment, assignment.timeMillis())) {
-      getProgress(assignment.instructionIndex()).addAssignment(assignment);
+      addSetpoints(assignment.instructionIndex(), assignment, previous);
     }
   }
 
   /** Records the stop of one region that a cancellation's entry holds. */
-  void addCancellationStop(Schedule.Assignment stop) {
-    getProgress(stop.setpointIndex()).addAssignment(stop);
+  void addCancellationStop(Schedule.Assignment stop, Optional<Schedule.Assignment> previous) {
+    addSetpoints(stop.setpointIndex(), stop, previous);
+  }
+
+  private void addSetpoints(
+      long ownerIndex, Schedule.Assignment assignment, Optional<Schedule.Assignment> previous) {
+    InstructionProgress progress = getProgress(ownerIndex);
+    progress.addAssignment(assignment);
+    if (assignment.setpointIndex() == ownerIndex
+        && Arrays.stream(assignment.split().levelWatts()).allMatch(watts -> watts == 0)) {
+      previous
+          .filter(stopped -> stopped.profile().hasPowerAfter(assignment.timeMillis()))
+          .ifPresent(progress::addStoppedAssignment);
+    }
   }
 
   /** Records that {@code level} has left the schedule, and had batteries for {@code span}. */

@@ -24,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -173,22 +175,23 @@ public final class DispatchStateBenchmark {
           new ArrayList<>());
     }
     Profile urgent = Profile.createConstant(0, 1_800_000, 3_000 * regionWatts / batteryWatts);
-    measureOperation(
-        "bookings at risk, all regions",
-        100,
-        () ->
-            Arrays.stream(regionIndexes)
-                .map(
-                    index ->
-                        createPlanner(state, schedule)
-                            .getProjection(index)
-                            .findIncreasedDeficits(
-                                schedule.previewInsertion(
-                                    Schedule.Level.createCandidate(index, urgent, urgent.getSpan()),
-                                    urgent.getEndMillis(),
-                                    0))
-                            .size())
-                .sum());
+    Map<Integer, List<Schedule.Level>> newLevels = new TreeMap<>();
+    for (int index : regionIndexes) {
+      newLevels.put(
+          index,
+          schedule.previewInsertion(
+              Schedule.Level.createCandidate(index, urgent, urgent.getSpan()),
+              urgent.getEndMillis(),
+              0));
+    }
+    for (var levels : List.of(Map.of(0, newLevels.get(0)), newLevels)) {
+      measureOperation(
+          "bookings at risk, " + levels.size() + " regions",
+          20_000 / levels.size(),
+          () ->
+              createPlanner(state, schedule)
+                  .findBookingsAtRisk(levels, /* isUrgent= */ true, PARALLEL));
+    }
     Profile amendment = Profile.createConstant(60_000, 1_800_000, regionCount * regionWatts);
     measureOperation(
         "fleet-wide booking, parallel",

@@ -2,38 +2,91 @@
 
 ## Problem
 
-Each booking was checked against the present charge, so 470 kWh were sold from 28 (C4), a booked charge could not be sold
-(C5), and planned moves were ignored (C10).
+At first each booking was checked against the present charge, so 470 kWh were sold from 28. The first projection then followed two sums a
+region, and assumed that all batteries empty by the same fraction. That sold power that would not exist. On real processes, with four batteries of 320 Wh
+and four of 16 kWh, all of 5 kW:
+
+| First booking, 75 s | Offer for the next 90 s, and the part delivered: by sums | By time to go |
+|---|---|---|
+| 40 kW | 40,000 W, 65% | 25,733 W, 100% |
+| 20 kW | 40,000 W, 86%: the split drained the small ones | 40,000 W, 100% |
+| -15 kW, small ones nearly empty | 23,632 W, 100% | 34,450 W, 100% |
 
 ## Decisions
 
-**Sums for deficits, classes for capacity.** An instruction for now needs only the bookings' deficits, which follow from two
-running sums a region. The smaller of total power and total energy over the duration would overstate capacity when some
-batteries have the power and others the energy. So capacity applies the projected change of charge to each class of battery.
+**Water filling by time to go.** A battery's time to go is its usable energy over its power limit. In one direction, taking the longest first leaves
+the most for every later schedule (Evans, Tindemans and Angeli, IEEE Transactions on Smart Grid 11(1), 2020). One step finds the common time to go
+by Newton's method, in a few passes over the rows and with no sort. A ramp counts as its peak for the time that moves its energy, as the split scales it.
 
-**Losses are deducted at the next export.** Deducting them on import frees 10% of each block's capacity again, so
-consecutive blocks could import 1/0.9 of the free capacity. Separate lower bounds for stored energy and free capacity
-would shrink the fleet by 10% in each cycle. Neither was built.
+**A histogram that the journal's changes keep.** Its key is the planned region, the C-rate of each direction in half octaves, and the charge level. A change
+of availability adds to eight sums. That needs no worker and no copy that could be stale, and the planned region in the key replaced the leader's index of moves.
+Restrictions can be another part of the key, and a baseline another `Flow`. Up to 64 classes of batteries are their own rows.
 
-**A bisection finds what later bookings leave over,** for each region and direction. Displacing an import with a smaller
-one hurts a later export less as the power grows, so the bisection sees only bookings of its own direction. An exact
-check of the divided levels follows. Near the limit, it can refuse a multi-region amendment that another division would fit.
+| A cell of the histogram as | Error, computed for the worst case | Verdict |
+|---|---|---|
+| One battery with its sums | Oversells by 8.6% | Not conservative |
+| One battery with its shortest time to go | Undersells by 29%; 6% needs 36 times the cells | Too coarse, or too slow |
+| Up to three batteries at the ends of its range of C-rates | Undersells by 8.6% at one duration, and loses no energy or power | Chosen. It offered at least 97.6% on fleets of 77 to 124 models |
 
-**A booking's columns are provisional.** They show feasibility, and the start entry splits again.
+**Four orders for a schedule that reverses.** Before an export, an import should fill the batteries with the shortest time to go for export; before another import, it should not.
+No fixed rule is optimal, so the projection tries each pair of priorities and takes the one that lacks the least. A re-split can follow any of them, and the rest of such a plan is again
+such a plan. `RandomBookingTest` with 1,000 seeds, against a linear program:
+
+| Schedules and orders | Offers | Under 90% | Mean |
+|---|---|---|---|
+| One direction | 5,882 | 0; the least was 99.9% | 99.999% |
+| Both, four orders (chosen) | 5,976 | 106 | 99.3% |
+| Also with each run of one direction as one block | 5,980 | 94 | 99.4% |
+| Every choice of priority for each run | 5,980 | 68 | 99.6% |
+| Every choice for each block, at exponential cost | 5,980 | 44 | 99.8% |
+
+So no family of priorities reaches 90% every time. That needs a flow solver, and a split that follows its plan for each row. 19 of those bookings were below their offer and still refused.
+
+**Newton's method for an offer.** In one direction each joule too many is a joule missing, so one step from the power limit is exact. It replaced a bisection of about 20 projections.
+
+**The order only when it is needed.** It changes most setpoints, which the usual split avoids. The leader deducts two minutes of the worst split, and orders a re-split only if something is then missing.
+
+**Energy within a level is followed from the setpoints.** These are the least parts of a booking that were delivered, with every battery at the lower end of its level:
+
+| Re-splits are ordered by | Schedules | Under 99% | Least |
+|---|---|---|---|
+| Journaled levels | 48 | 8 | 67% |
+| Followed energy | 48 | 0 | 99.9% |
+| The same, after an instruction for now | 120 | 6 | 77% |
+| Also keeping the levels at that instruction, an early re-split, and no change of order that moves a shortage | 120 | 0 | 99.5% |
+| Followed energy, with a change of leader | 40 | 1, and one at 99.0% | 76% |
+
+The last row is open. With charges anywhere in their levels, none of those 40 fell short. A fix must follow the energy on every replica, or journal it.
+
+**Losses become room at the next export.** Deducting them on import frees 10% of each block's capacity again, so consecutive blocks could import 1/0.9 of the free capacity.
+
+**A booking's columns are provisional.** They are pro rata to the power limits, and the start entry splits again.
+
+## Cost
+
+`DispatchStateBenchmark` with 2,000,000 batteries and 48 blocks in each region, on 8 shared cores of an overloaded machine. Each cell is the range of the medians of three alternating runs, in ms.
+The blocks reverse every 4 hours and use nearly all the energy, which is the dearest case.
+
+| | 40 regions, 8 models: by sums | By time to go | 330 regions, 16,800 models: by sums | By time to go |
+|---|---|---|---|---|
+| A change of availability for every battery | 158-203 | 110-149 | 446-659 | 479-675 |
+| 100 regional splits | 43-57 | 50-72 | 20-23 | 18-21 |
+| Bookings at risk, one region | | 0.26-0.37 | | 0.32-0.37 |
+| Bookings at risk, all regions | 0.3-0.5 | 1.6-3.0 | 1.5-7.5 | 13-19 |
+| A fleet-wide booking | 17-34 | 15-27 | 37-68 | 45-91 |
+| Future capacity, one direction | 0.6-0.9 | 14-22 | 15-46 | 118-167 |
+
+A split does no more for each battery than before. In one quieter pair of runs, the 100 splits in 40 regions took 44 and 40 ms. Re-splits of a region with bookings make a few more passes over its batteries, which was not timed.
+
+An instruction for now still waits for this check, in regions that have bookings. Moving `at_risk` to a later event would have removed it from the acceptance, where clients read it.
+Instead, over 128 spans are checked in parallel and in the first order only. With four orders on one thread, 330 regions of 48 blocks took 150 ms.
+A capacity query runs in tasks of 2 ms. The dispatch module grew by about 570 lines, although less code was the aim.
 
 ## Wrong guesses
 
-The first version used floating point, since only the leader projects. `ArchitectureTest` forbids it in this module, and
-fractions of 2^62 were no longer.
-
-The first version also read every battery for a capacity query, since a booking's entry needs that anyway. But any viewer
-could then hold the leader's thread for 58 ms, about an election timeout. Medians of `DispatchStateBenchmark` in
-milliseconds, with 48 blocks in each of 40 regions, on a contended machine:
-
-| | 180,000 batteries | 2,000,000 | 2,000,000 of 16,800 models |
-|---|---|---|---|
-| Bookings at risk, all regions | 0.11 | 0.12 | 0.08 |
-| Future capacity in one direction, by battery | 2.1 | 29 | |
-| By class | 0.46 | 0.49 | 9.0 |
-| A fleet-wide booking, by battery on one thread | 7.1 | 47 | |
-| By class, with columns encoded in parallel | 1.7 | 7.1 | 18 |
+- **Floating point,** since only the leader projects. `ArchitectureTest` forbids it in this module.
+- **Reading every battery for a capacity query.** Any viewer could then hold the leader's thread for 58 ms, about an election timeout.
+- **Keeping all missing energy booked.** A shortage then took energy from the next block too, Newton's method overshot, and 18 of 1,766 offers were under 90%. The histogram was
+  suspected first. Only what exceeds the sum of the power limits stays booked now.
+- **That the low offers with reversals were such overshoots.** Counting only the first run's shortage made 128 of them instead of 106.
+- **That random charges test the split.** They delivered 100% by journaled levels alone, because half a level is hidden on average. Only charges at the lower end showed the fault.

@@ -9,8 +9,8 @@
   instruction's entry must keep the operator's points, so a re-split follows it after 250 ms. Shorter segments keep the old bound.
   `SplitterTest` integrates each battery's energy over those setpoints, with the same limits as before.
 - **Cost.** One more re-split for each region of such an immediate instruction.
-- **Remains.** The entry's own setpoints cannot always fit. With five full and five empty batteries, only the full ones can export at the first point and only the
+- **Limit.** The entry's own setpoints cannot always fit. With five full and five empty batteries, only the full ones can export at the first point and only the
   empty ones can import at the last. Each then ramps over the whole segment, and moves twice its share of the energy. Only a refusal or another entry format avoids that.
-- **Effect of what remains.** Those ten batteries ran a ramp from 20 to -20 kW over 100 s in the simulated cluster. After 200 ms an empty one imported 8 W, and the sum was right. After 500 ms all had
+- **Effect of that limit.** Those ten batteries ran a ramp from 20 to -20 kW over 100 s in the simulated cluster. After 200 ms an empty one imported 8 W, and the sum was right. After 500 ms all had
   the re-split, also when the leader crashed, the gateway restarted or the disks filled just after the acknowledgement. No battery got power that it could not deliver, so a refusal would do more harm.
 - **Tests.** `RampResplitTest.acceptsARampThroughZeroThatFitsTheEnergy` and `keepsEveryBatteryInTheDirectionOfARampThroughZero`.

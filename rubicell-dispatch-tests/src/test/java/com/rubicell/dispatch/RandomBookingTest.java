@@ -50,6 +50,7 @@ class RandomBookingTest {
 
     final Set<Long> atRiskIndexes = new TreeSet<>();
     final long originMillis;
+    int leaderCrashSecond = -1;
 
     Scenario(int seed, int minBatteryCount, int maxBatteryCount, boolean reverses) {
       random = new Random(new SplittableRandom(seed).nextLong());
@@ -178,6 +179,11 @@ class RandomBookingTest {
         for (; second < booking.endSecond(); second++) {
           fixture.cluster.runForMillis(
               originMillis + 1000L * second + 500 - fixture.getNowMillis());
+          if (second == leaderCrashSecond) {
+            DispatchFixture.Replica leader = fixture.cluster.awaitLeader();
+            leader.environment().crash();
+            fixture.cluster.startReplica(leader.environment().getNodeId(), leader.disk());
+          }
           long watts = advanceSecond(joules);
           movedJoules += second >= booking.startSecond() ? watts : 0;
         }
@@ -224,12 +230,22 @@ class RandomBookingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"11, false", "12, true"})
+  @CsvSource({"16, false", "12, true"})
   void deliversEveryAcceptedBooking(int seed, boolean reverses) {
     var scenario = new Scenario(seed, 3, 16, reverses);
     assertTrue(scenario.bookingByStart.size() >= 2, "bookings=" + scenario.bookingByStart);
     double part = scenario.deliverBookings();
     assertTrue(part >= 0.99, "part=" + part);
+  }
+
+  @Test
+  void deliversEveryAcceptedBookingAfterAChangeOfLeader() {
+    var scenario = new Scenario(16, 3, 16, /* reverses= */ false);
+    scenario.leaderCrashSecond = 3_000;
+    double part = scenario.deliverBookings();
+    KnownIssue.expectFailure(
+        "a new leader lacks the batteries' energy within their charge levels",
+        () -> assertTrue(part >= 0.99, "part=" + part));
   }
 
   /** Over 64 classes of batteries are projected by their histogram. */

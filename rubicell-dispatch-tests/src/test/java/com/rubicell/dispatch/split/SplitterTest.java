@@ -16,7 +16,6 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
-import com.rubicell.testkit.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,17 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SplitterTest {
   @Test
   void sumsExactlyWithinEveryBatteryLimit() {
-    assertRandomSplitsAreValid(/* assumesResplit= */ true);
-  }
-
-  @Test
-  void fitsEveryBatterysEnergyWithoutAResplit() {
-    KnownIssue.expectFailure(
-        "a ramp through 0 W fits each battery's energy only after its re-split",
-        () -> assertRandomSplitsAreValid(/* assumesResplit= */ false));
-  }
-
-  private static void assertRandomSplitsAreValid(boolean assumesResplit) {
     int feasibleCount = 0;
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);
@@ -58,7 +46,7 @@ class SplitterTest {
       if (createSplitter(state).splitInstruction(new int[] {0, 1, 2}, profile)
           instanceof Splitter.Feasible(List<RegionSplit> splits)) {
         feasibleCount++;
-        assertValidSplit(fleet, profile, splits, assumesResplit, "seed " + seed);
+        assertValidSplit(fleet, profile, splits, /* assumesResplit= */ true, "seed " + seed);
       }
     }
     assertTrue(feasibleCount > 500 && feasibleCount < 2_000, "feasibleCount is " + feasibleCount);

@@ -53,35 +53,6 @@ public record Capacity(
         remainingWatts);
   }
 
-  /**
-   * Returns a copy that exceeds {@code lower}, which has the same classes, only as far as {@code
-   * requiredWatts} needs. Each class keeps the same part of its excess, and stays deliverable.
-   */
-  public Capacity reduceTowards(Capacity lower, long requiredWatts) {
-    Capacity deliverable = removeUndeliverable();
-    long lowerWatts = lower.removeUndeliverable().totalWatts;
-    if (lowerWatts >= requiredWatts || deliverable.totalWatts <= requiredWatts) {
-      return this;
-    }
-    int[] lowerWattsByClass = lower.removeUndeliverable().wattsByClass;
-    int[] watts = deliverable.wattsByClass;
-    long remainingWatts = deliverable.totalWatts;
-    for (int i = 0; i < watts.length; i++) {
-      if (watts[i] > 0) {
-        long removedWatts =
-            Math.min(
-                watts[i] - MIN_WATTS,
-                Proportions.scaleValue(
-                    watts[i] - lowerWattsByClass[i],
-                    deliverable.totalWatts - requiredWatts,
-                    deliverable.totalWatts - lowerWatts));
-        watts[i] -= (int) removedWatts;
-        remainingWatts -= removedWatts * memberCounts[i];
-      }
-    }
-    return replaceWatts(watts, remainingWatts);
-  }
-
   /** Returns a copy without the capacities that are too small to be delivered. */
   public Capacity removeUndeliverable() {
     int[] watts = wattsByClass.clone();

@@ -191,8 +191,7 @@ public final class Splitter {
       Capacity capacity;
       if (!isOrdered) {
         capacity =
-            selectCapacity(
-                region, direction, Math.abs(peakWatts), fullPowerMillis, startIndex, cause);
+            selectCapacity(region, direction, Math.abs(peakWatts), fullPowerMillis, startIndex);
       } else {
         capacity =
             region.computeResplitCapacity(
@@ -235,18 +234,12 @@ public final class Splitter {
 
   /** Returns the capacity for the longest horizon over which it reaches {@code peakWatts}. */
   private static Capacity selectCapacity(
-      Region region,
-      Direction direction,
-      long peakWatts,
-      long fullPowerMillis,
-      long startIndex,
-      Cause cause) {
+      Region region, Direction direction, long peakWatts, long fullPowerMillis, long startIndex) {
     long horizonMillis = Math.max(MIN_HORIZON_MILLIS, fullPowerMillis);
     // The setpoints stay within the energy that an acceptance counts, if that suffices.
     Capacity capacity =
         region.computeResplitCapacity(
             direction, horizonMillis, startIndex, /* countsPresentLevel= */ false);
-    Capacity sureCapacity = capacity;
     while (capacity.removeUndeliverable().totalWatts() < peakWatts && horizonMillis > 0) {
       capacity =
           region.computeResplitCapacity(
@@ -254,8 +247,7 @@ public final class Splitter {
       horizonMillis =
           horizonMillis > MIN_HORIZON_MILLIS ? Math.max(MIN_HORIZON_MILLIS, horizonMillis / 4) : 0;
     }
-    // Present setpoints already fit the energy. New ones must not empty a few batteries first.
-    return cause == Cause.NEW_LEVEL ? capacity.reduceTowards(sureCapacity, peakWatts) : capacity;
+    return capacity;
   }
 
   /**

@@ -54,7 +54,31 @@ counts them after all others, and takes them back before a correction adds readi
 I had assumed that less delivery always means less money. It does not: a bid at a positive price is paid for by the provider, and the Code refunds what was not delivered. So this algorithm bounds the delivery from both sides and takes the
 cheaper one, pair by pair. An idle fleet still earns the spread of an acceptance that the operator undoes. The Code intends that, and it is the only exception to the first property.
 
+## What it costs
+
+The goal was no loss of speed, and it was missed. These runs are of one period of 180,000 batteries in which every window has both directions, on 8 cores of a machine with a load average of about 100.
+Wall times there say little, so the first table has user CPU seconds of `rubicell verify`, from alternating runs.
+
+| Verifier and ruleset | CPU, s | Memory, MB |
+|---|---|---|
+| The previous release, `/3` | 8.87, 8.84, 8.76, 8.80, 8.20 | 510 to 540 |
+| This one, the same bundle | 9.38, 9.58, 8.58, 7.92, 9.75 | 540 to 570 |
+| This one, `/4` | 10.45, 11.01, 10.97, 9.68, 9.80 | 680 to 720 |
+
+| | `/3` | `/4` |
+|---|---|---|
+| Settling the whole period after its seal, in two runs, s | 5.6, 4.6 | 7.6, 6.3 |
+| A correction of 200 batteries, in one run, s | 1.3 | 1.0 |
+| Saved totals, MB | 2.67 | 2.15 |
+| Bundle, MB | 840.90 | 840.91 |
+
+Both rulesets gave the same net for that period, whose baseline is 0 W. A profile shows no single cause: the passes over the window sums take 4% of the samples, planning the directions 3%, and the collector copies 86 MB more.
+Not tried: folding a window into its region's sum as soon as it is complete, which would keep only a few windows in memory, and saving the totals on several threads. At 2,000,000 batteries the sums would take up to 960 MB; that was not run.
+
+I moved the hot loops to a new class and nearly lost the optimizing compiler for them: `bin/verifier-directives.txt` lists the classes that may use it.
+
 ## Checks
 
 `BaselinePropertiesTest` checks both properties for 40 seeds, with reversals within a second, coarse meters, stuck inverters and prices of either sign. It adds readings in twelve corrections, so it also covers the saved totals.
+Valuing a missing reading at 0 J failed 13 of its tests. Valuing it without the step failed none, until the generator withheld whole steps; then 7 failed.
 `BaselineRuleTest` has the worked cases, and `PythonVerifierTest` compares the two verifiers on random journals. One model wrote both verifiers' code for this rule, so they are less independent than for the older versions.

@@ -10,8 +10,9 @@
 - **Not chosen:** a deadline in the command. The api node would set it only after its pause, and it does not cover a node that is killed while its message is delayed.
 - **Second fix:** a proxy could deliver the request late, and the stream reset or close later still. Over HTTP/2 the api node now sends a PING once it has the ticket, and
   uses the ticket only after the answer, which follows any earlier reset. It costs a round trip to the client, and a distant client can lose more tickets to conflicting changes.
-- **Limit:** HTTP/1.1 has no PING, so there the api node must see the caller's close or stream reset before the ticket arrives. A proxy that delivers an abandoned request late, and keeps its connection
-  open, makes it a new request. No server can tell the two apart: an administrative request has no time or version, so
-  the bytes and their arrival are those of a caller who has just repeated the change, which must apply.
+- **Third fix:** HTTP/1.1 has no PING, and a request that a proxy delivers late has the same bytes as a repetition, which must apply. The missing fact belongs in the request. The caller now fetches
+  the ticket itself, as a version, and an api node answers 412 instead of replacing it. A journal index would need replicated state for each subject, and would miss a later change that had no effect and so no entry.
+- **Limit:** a request without the header has only the first two fixes. So has an import after its first command: with 412 there, two concurrent imports would restart each other without end.
 - **Cost:** one more round trip to the leader for each administrative request, whose first command is sent twice. Instructions need no ticket.
-- **Tests:** `CallPreconditionsTest`, `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused` and `ignoresAChangeWhoseStreamResetAProxyDeliversLate`.
+- **Tests:** `CallPreconditionsTest`, `OperatorApiTest.refusesAVersionedChangeThatAProxyDeliversLateOverHttp1`,
+  `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused` and `ignoresAChangeWhoseStreamResetAProxyDeliversLate`.

@@ -1,5 +1,8 @@
 package com.rubicell.api;
 
+import com.rubicell.transport.ApiHeaders;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -36,6 +39,8 @@ public final class DispatchAccess {
   /** The key of a request's ticket in its routing context. All its commands use that ticket. */
   private static final String TICKET_KEY = "ticket";
 
+  private static final Pattern VERSION_PATTERN = Pattern.compile("([0-9]{1,18})\\.([0-9]{1,18})");
+
   private final Environment environment;
   private final DispatchClient client;
 
@@ -67,7 +72,24 @@ public final class DispatchAccess {
    */
   public <R extends DispatchReply> void fetchReply(
       ApiRequest request, DispatchRequest.Query query, Class<R> replyType, Consumer<R> consumer) {
-    environment.execute(() -> forwardQuery(request, query, replyType, consumer));
+    environment.execute(() -> forwardQuery(request, query, Optional.empty(), replyType, consumer));
+  }
+
+  /** Answers with a new ticket, which the leader issues for any call whose ticket is invalid. */
+  public void sendChangeVersion(ApiRequest request) {
+    environment.execute(
+        () ->
+            forwardQuery(
+                request,
+                new DispatchRequest.ListRulesets(),
+                Optional.of(DispatchReply.Ticket.NONE),
+                DispatchReply.Ticket.class,
+                ticket ->
+                    request.sendJson(
+                        200,
+                        JsonNodeFactory.instance
+                            .objectNode()
+                            .put("version", ticket.term() + "." + ticket.number()))));
   }
 
   /**
@@ -75,7 +97,7 @@ public final class DispatchAccess {
    * node, another is admitted.
    */
   private <R extends DispatchReply> void forwardQuery(
-      ApiRequest request, DispatchRequest.Query query, Class<R> replyType, Consumer<R> consumer) {
+      ApiRequest request, DispatchRequest.Query query, Optional<DispatchReply.Ticket> ticket, Class<R> replyType, Consumer<R> consumer) {
     String caller = request.getCaller().toString();
     int callerCount = openQueryCounts.getOrDefault(caller, 0);
     if (callerCount >= MAX_OPEN_QUERY_COUNT - openQueryCount) {
@@ -90,7 +112,7 @@ public final class DispatchAccess {
         caller,
         query,
         request.findCertificate(),
-        Optional.empty(),
+        ticket,
         reply -> {
           openQueryCount--;
           openQueryCounts.computeIfPresent(caller, (_, count) -> count == 1 ? null : count - 1);
@@ -228,11 +250,26 @@ public final class DispatchAccess {
       DispatchRequest.Command command,
       int ticketCount,
       Consumer<DispatchReply.CommandResult> resultHandler) {
-    DispatchReply.Ticket ticket = request.getRouting().get(TICKET_KEY, DispatchReply.Ticket.NONE);
+    // Once a command of the request has run, its version has shown that it did not arrive late.
+    Optional<DispatchReply.Ticket> expectedVersion =
+        request.getRouting().get(TICKET_KEY) == null ? parseVersion(request) : Optional.empty();
+    DispatchReply.Ticket ticket =
+        expectedVersion.orElse(request.getRouting().get(TICKET_KEY, DispatchReply.Ticket.NONE));
     Consumer<DispatchReply> replyHandler =
         reply -> {
           switch (reply) {
             case DispatchReply.Revoked _ -> throw ApiException.createRevoked(request.getCaller());
+            case DispatchReply.Ticket _ when expectedVersion.isPresent() ->
+                throw new ApiException(
+                    412,
+                    "version_conflict",
+                    "a conflicting change or a change of leader followed "
+                        + ApiHeaders.EXPECTED_VERSION
+                        + " "
+                        + ticket.term()
+                        + "."
+                        + ticket.number()
+                        + "; if the change is still needed, repeat it with a new version");
             case DispatchReply.Ticket _ when ticketCount == MAX_TICKET_COUNT ->
                 throw new ApiException(
                     503,
@@ -245,7 +282,10 @@ public final class DispatchAccess {
               request.confirmCallerWaits(
                   () -> forwardCommand(request, command, ticketCount + 1, resultHandler));
             }
-            default -> resultHandler.accept((DispatchReply.CommandResult) reply);
+            default -> {
+              request.getRouting().put(TICKET_KEY, ticket);
+              resultHandler.accept((DispatchReply.CommandResult) reply);
+            }
           }
         };
     environment.execute(
@@ -267,6 +307,23 @@ public final class DispatchAccess {
                         });
                   }
                 }));
+  }
+
+  private static Optional<DispatchReply.Ticket> parseVersion(ApiRequest request) {
+    String text = request.getRouting().request().getHeader(ApiHeaders.EXPECTED_VERSION);
+    if (text == null) {
+      return Optional.empty();
+    }
+    Matcher matcher = VERSION_PATTERN.matcher(text);
+    if (!matcher.matches()) {
+      throw ApiException.createInvalid(
+          ApiHeaders.EXPECTED_VERSION
+              + " must be a version from GET /v1/change-version, but was '"
+              + Fields.abbreviateText(text)
+              + "'");
+    }
+    return Optional.of(
+        new DispatchReply.Ticket(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))));
   }
 
   public long getWallClockMillis() {

@@ -197,6 +197,19 @@ paths:
                     description: Values that are probably in the wrong unit, batteries to which enrolled_from did not apply, and regions that now cannot deliver a booking or lack prices.
                     items: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/change-version:
+    get:
+      operationId: getChangeVersion
+      summary: The version that an administrative change expects
+      description: >-
+        Send it as the header rubicell-expected-version of a change to the fleet, rulesets or market values.
+        The change is then refused with 412 version_conflict if a conflicting one that was requested later has run, or the leader has changed.
+      x-roles: [operator, administrator, viewer, auditor]
+      responses:
+        "200":
+          description: A version for one change.
+          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/fleet/exclude:
     post:
       operationId: excludeBatteries

@@ -589,6 +589,32 @@ class OperatorApiTest {
     }
   }
 
+  @Test
+  void refusesAVersionedChangeThatAProxyDeliversLateOverHttp1() throws Exception {
+    String version = administrator.getJson("/v1/change-version").get("version").asText();
+    post(administrator, "/v1/fleet/include", "{\"battery_ids\":[\"e1\"]}", 200);
+
+    assertEquals("HTTP/1.1 412", postExclusionOverHttp1(version));
+    assertEquals("HTTP/1.1 412", postExclusionOverHttp1(version + "000000"));
+    assertEquals("HTTP/1.1 400", postExclusionOverHttp1("latest"));
+    assertFirstBatteryStaysIncluded();
+    assertEquals(
+        "HTTP/1.1 200",
+        postExclusionOverHttp1(administrator.getJson("/v1/change-version").get("version").asText()));
+    post(administrator, "/v1/fleet/include", "{\"battery_ids\":[\"e1\"]}", 200);
+  }
+
+  /** Returns the start of the status line. */
+  private static String postExclusionOverHttp1(String version) throws IOException {
+    try (SSLSocket socket = openSocket(issueCredentials(AccessRole.ADMINISTRATOR))) {
+      String request =
+          formatPost("/v1/fleet/exclude", "{\"battery_ids\":[\"e1\"]}")
+              .replace("Host:", "rubicell-expected-version: " + version + "\r\nHost:");
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8);
+    }
+  }
+
   /** Commits other changes first, by which time one that was in flight would have committed. */
   private static void assertFirstBatteryStaysIncluded() throws Exception {
     for (int i = 0; i < 3; i++) {

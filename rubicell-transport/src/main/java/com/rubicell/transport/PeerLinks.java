@@ -1,5 +1,7 @@
 package com.rubicell.transport;
 
+import java.net.UnknownHostException;
+import java.net.InetAddress;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.Environment;
@@ -82,6 +84,7 @@ final class PeerLinks {
   private final Counter unsupportedMessages;
   private final Map<LinkKey, Link> sendingLinks = new HashMap<>();
   private final Map<LinkKey, Long> reconnectDelaysMillis = new HashMap<>();
+  private final Map<LinkKey, Integer> connectCounts = new HashMap<>();
   private final Set<Link> openLinks = new HashSet<>();
   private final SequencedSet<Channel> unflushedChannels = new LinkedHashSet<>();
   private boolean isBatching;
@@ -221,10 +224,11 @@ final class PeerLinks {
                                               handshakeExecutor)));
                       link.attachChannel(channel);
                     }));
+    int attemptIndex = connectCounts.merge(key, 1, Integer::sum) - 1;
     LOOKUP_EXECUTOR.execute(
         () ->
             bootstrap
-                .connect(new InetSocketAddress(address.getHostString(), address.getPort()))
+                .connect(resolveAddress(address, attemptIndex))
                 .addListener(
                     result -> {
                       if (!result.isSuccess() && !eventLoop.isShuttingDown()) {
@@ -232,6 +236,17 @@ final class PeerLinks {
                       }
                     }));
     return link;
+  }
+
+  /** Successive attempts rotate over the addresses of a name. Blocks. */
+  private static InetSocketAddress resolveAddress(InetSocketAddress address, int attemptIndex) {
+    try {
+      InetAddress[] addresses = InetAddress.getAllByName(address.getHostString());
+      return new InetSocketAddress(
+          addresses[Math.floorMod(attemptIndex, addresses.length)], address.getPort());
+    } catch (UnknownHostException _) {
+      return InetSocketAddress.createUnresolved(address.getHostString(), address.getPort());
+    }
   }
 
   /** Logs at most one warning a second, since the causes repeat on every message or connection. */
@@ -408,6 +423,8 @@ final class PeerLinks {
         key = acceptedKey;
         sendingLinks.put(acceptedKey, this);
         acceptListener.accept(acceptedKey);
+      } else {
+        connectCounts.merge(key, -1, Integer::sum); // The next attempt uses this address again.
       }
       NodeId peer = key.peer();
       peerHello = hello;

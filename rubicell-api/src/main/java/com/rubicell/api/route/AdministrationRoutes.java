@@ -18,6 +18,7 @@ public final class AdministrationRoutes {
 
   public static void register(ApiRouter router, DispatchAccess access, NodeContext node) {
     RevocationRoute.register(router, access);
+    router.addGet("/v1/change-version", ApiRouter.READERS, access::sendChangeVersion);
     addEndpoint(
         router,
         access,

@@ -1,5 +1,10 @@
 package com.rubicell.client.operator;
 
+import java.util.regex.Pattern;
+import java.util.Comparator;
+import com.rubicell.client.operator.HttpTransport.Target;
+import com.rubicell.client.operator.HttpTransport.Request;
+import com.rubicell.client.operator.HttpTransport.Probe;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.security.Credentials;
 import com.rubicell.transport.ApiHeaders;
@@ -14,10 +19,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -45,14 +47,23 @@ public class ApiClient implements AutoCloseable {
   private static final Duration PROBE_INTERVAL = Duration.ofMinutes(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(4);
 
+  private static final Probe REQUEST_PROBE =
+      new Probe("/", Duration.ofSeconds(2), Duration.ofSeconds(8));
+
+  /** The changes of which one can undo another. */
+  private static final Pattern VERSIONED_PATH = Pattern.compile("/v1/(fleet|rulesets|market)\\b.*");
+
+  private static final int MAX_VERSION_CONFLICT_COUNT = 100;
+
   private final List<URI> endpoints;
   private final Duration probeInterval;
-  private final HttpClient httpClient;
+  private final HttpTransport transport;
   private final Optional<Credentials> credentials;
   private final Map<URI, ApiConnection> connections = new HashMap<>();
   private final EpochTracker epochs = new EpochTracker();
   private @Nullable EventLoopGroup eventLoopGroup;
   private volatile int preferredIndex;
+  private volatile @Nullable Target preferredTarget;
 
   /** {@code credentials} is empty only for a plaintext loopback cluster. */
   public ApiClient(List<URI> endpoints, Optional<Credentials> credentials) {
@@ -73,12 +84,7 @@ public class ApiClient implements AutoCloseable {
     this.endpoints = List.copyOf(endpoints);
     this.credentials = credentials;
     this.probeInterval = probeInterval;
-    HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));
-    credentials.ifPresent(present -> builder.sslContext(present.createJdkContext()));
-    // Decoding responses on the selector thread saves thread switches. Callers' callbacks still run
-    // in the common pool.
-    builder.executor(Runnable::run);
-    this.httpClient = builder.build();
+    transport = new HttpTransport(credentials, epochs);
   }
 
   public List<URI> getEndpoints() {
@@ -133,33 +139,31 @@ public class ApiClient implements AutoCloseable {
     List<String> failures = new ArrayList<>();
     ApiResponse response = null;
     boolean hasBodyTimeout = false;
+    var request = createRequest(method, contentType, body, REQUEST_TIMEOUT);
     int firstIndex = preferredIndex;
     for (int i = 0; i < endpoints.size(); i++) {
       int index = (firstIndex + i) % endpoints.size();
-      try {
-        URI uri = endpoints.get(index).resolve(path);
-        response =
-            contentType.equals("text/csv")
-                ? sendFile(uri, method, body)
-                : sendAsync(uri, method, contentType, body, REQUEST_TIMEOUT).get();
-        if (response.status() != 503) {
-          preferredIndex = index;
-          break;
-        }
-        interruptionListener.accept(endpoints.get(index));
-      } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof ConnectException
-            || e.getCause() instanceof HttpConnectTimeoutException)) {
+      for (Target target : listTargets(endpoints.get(index))) {
+        try {
+          response = sendToNode(target.resolve(path), request);
+          if (response.status() != 503) {
+            preferredIndex = index;
+            preferredTarget = target;
+            return response;
+          }
           interruptionListener.accept(endpoints.get(index));
+        } catch (ExecutionException e) {
+          if (!(e.getCause() instanceof ConnectException
+              || e.getCause() instanceof HttpConnectTimeoutException)) {
+            interruptionListener.accept(endpoints.get(index));
+          }
+          hasBodyTimeout |= e.getCause() instanceof TimeoutException;
+          failures.add(
+              target.uri() + ": " + describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException("interrupted during " + method + " " + path);
         }
-        hasBodyTimeout |= e.getCause() instanceof TimeoutException;
-        failures.add(
-            endpoints.get(index)
-                + ": "
-                + describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted during " + method + " " + path);
       }
     }
     if (response == null) {
@@ -170,56 +174,78 @@ public class ApiClient implements AutoCloseable {
     return response;
   }
 
-  /**
-   * Waits for the answer while the node answers probes. Over HTTP/2 these share the connection, so
-   * the node does not close it as idle.
-   */
-  private ApiResponse sendFile(URI uri, String method, byte[] body)
-      throws ExecutionException, InterruptedException {
-    CompletableFuture<ApiResponse> response =
-        sendAsync(uri, method, "text/csv", body, IMPORT_TIMEOUT);
+  private List<Target> listTargets(URI endpoint) {
+    return HttpTransport.listTargets(endpoint).stream()
+        .sorted(Comparator.comparing(target -> !target.equals(preferredTarget)))
+        .toList();
+  }
+
+  /** Behind a load balancer, a new connection may reach another node than the silent one. */
+  private ApiResponse sendToNode(Target target, Request request)
+      throws ExecutionException, InterruptedException, IOException {
     try {
-      while (true) {
-        try {
-          return response.get(probeInterval.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException _) {
-          CompletableFuture<ApiResponse> probe =
-              sendAsync(uri.resolve("/v1/regions"), "HEAD", "", new byte[0], PROBE_TIMEOUT)
-                  .exceptionallyCompose(
-                      failure ->
-                          CompletableFuture.failedFuture(
-                              new IOException("stopped answering during the import", failure)));
-          CompletableFuture.anyOf(response, probe).get();
-        }
+      return sendWithVersion(target, request);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof HttpTransport.SilenceException) {
+        return sendWithVersion(target, request);
       }
-    } finally {
-      response.cancel(true);
+      throw e;
     }
+  }
+
+  /**
+   * A change names the version that it expects, so it cannot undo a later one once this client has
+   * abandoned it. While this client still waits, it repeats a change that another has overtaken.
+   */
+  private ApiResponse sendWithVersion(Target target, Request request)
+      throws ExecutionException, InterruptedException, IOException {
+    if (!request.method().equals("POST")
+        || !VERSIONED_PATH.matcher(target.uri().getPath()).matches()) {
+      return sendWithProbes(target, request);
+    }
+    for (int conflictCount = 0; ; conflictCount++) {
+      ApiResponse version =
+          sendWithProbes(
+              target.resolve("/v1/change-version"),
+              createRequest("GET", "", new byte[0], REQUEST_TIMEOUT));
+      if (version.status() != 200) {
+        // An api node of an earlier release has no versions.
+        return version.status() == 404 ? sendWithProbes(target, request) : version;
+      }
+      var headers = new HashMap<>(request.headers());
+      headers.put(ApiHeaders.EXPECTED_VERSION, version.parseJson().path("version").asText());
+      ApiResponse response =
+          sendWithProbes(target, new Request("POST", headers, request.body(), request.timeout()));
+      if (response.status() != 412 || conflictCount == MAX_VERSION_CONFLICT_COUNT) {
+        return response;
+      }
+    }
+  }
+
+  private ApiResponse sendWithProbes(Target target, Request request)
+      throws ExecutionException, InterruptedException {
+    return request.headers().containsValue("text/csv")
+        ? transport.send(
+            target,
+            new Request(request.method(), request.headers(), request.body(), IMPORT_TIMEOUT),
+            new Probe("/v1/regions", probeInterval, PROBE_TIMEOUT))
+        : transport.send(target, request, REQUEST_PROBE);
   }
 
   /** Sends one request to one node. */
   public CompletableFuture<ApiResponse> sendAsync(
       URI uri, String method, String contentType, byte[] body, Duration timeout) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(uri)
-            .timeout(timeout)
-            .method(
-                method,
-                body.length == 0
-                    ? HttpRequest.BodyPublishers.noBody()
-                    : HttpRequest.BodyPublishers.ofByteArray(body));
-    if (!contentType.isEmpty()) {
-      request.header("Content-Type", contentType);
-    }
-    return httpClient
-        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(
-            response ->
-                epochs.checkEpoch(
-                    new ApiResponse(response.statusCode(), response.body()),
-                    response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
-        // The request's own timeout ends when the response headers arrive.
-        .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
+    return transport.sendAsync(
+        new Target(uri, Optional.empty()), createRequest(method, contentType, body, timeout));
+  }
+
+  private static Request createRequest(
+      String method, String contentType, byte[] body, Duration timeout) {
+    return new Request(
+        method,
+        contentType.isEmpty() ? Map.of() : Map.of("Content-Type", contentType),
+        body,
+        timeout);
   }
 
   /** Returns the persistent connection to {@code uri}, which ends when this client is closed. */
@@ -240,7 +266,7 @@ public class ApiClient implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    httpClient.shutdownNow();
+    transport.close();
     if (eventLoopGroup != null) {
       var _ = eventLoopGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }

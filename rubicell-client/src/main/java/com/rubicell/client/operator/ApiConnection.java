@@ -1,10 +1,13 @@
 package com.rubicell.client.operator;
 
+import java.io.UncheckedIOException;
+import java.net.UnknownHostException;
+import java.net.InetAddress;
+import java.util.List;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -29,11 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure completes a caller's future.
 final class ApiConnection {
-  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int RECONNECT_DELAY_MILLIS = 500;
 
   private final EventLoop eventLoop;
-  private final URI uri;
+  private final String host;
   private final int port;
   private final Optional<SslContext> tlsContext;
   private final Http2Headers headers;
@@ -47,7 +49,8 @@ final class ApiConnection {
       EventLoop eventLoop, URI uri, Optional<SslContext> tlsContext, EpochTracker epochs) {
     this.epochs = epochs;
     this.eventLoop = eventLoop;
-    this.uri = uri;
+    // A URI has an IPv6 address in brackets, and a certificate without them.
+    host = uri.getHost().replaceAll("[\\[\\]]", "");
     this.tlsContext = tlsContext;
     int defaultPort = tlsContext.isPresent() ? 443 : 80;
     port = uri.getPort() < 0 ? defaultPort : uri.getPort();
@@ -126,9 +129,10 @@ final class ApiConnection {
       var opening = new CompletableFuture<Http2Session>();
       session = opening;
       // A name look-up blocks.
-      CompletableFuture.supplyAsync(
-              () -> new InetSocketAddress(uri.getHost(), port), Thread::startVirtualThread)
-          .thenAcceptAsync(address -> openSession(address, opening), eventLoop)
+      CompletableFuture.supplyAsync(this::resolveHost, Thread::startVirtualThread)
+          .thenAcceptAsync(
+              addresses -> new SessionOpener(eventLoop, addresses, this::openSession, opening).start(),
+              eventLoop)
           .whenComplete(
               (_, failure) -> {
                 if (failure != null) {
@@ -139,17 +143,24 @@ final class ApiConnection {
     return session;
   }
 
-  private void openSession(InetSocketAddress address, CompletableFuture<Http2Session> opening) {
+  private List<InetAddress> resolveHost() {
+    try {
+      return List.of(InetAddress.getAllByName(host));
+    } catch (UnknownHostException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Channel openSession(InetAddress address, CompletableFuture<Http2Session> opening) {
     var newSession = new Http2Session(opening, epochs);
     ChannelFuture connection =
         new Bootstrap()
             .group(eventLoop)
             .channel(NettyTransport.getSocketChannelClass())
             .disableResolver()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 NettyTransport.createInitializer(channel -> initializeChannel(channel, newSession)))
-            .connect(address);
+            .connect(new InetSocketAddress(address, port));
     Channel channel = connection.channel();
     connection.addListener(
         result ->
@@ -161,9 +172,7 @@ final class ApiConnection {
                             result.isSuccess()
                                 ? "no HTTP/2 settings arrived"
                                 : result.cause().toString())));
-    var timer =
-        eventLoop.schedule(() -> channel.close(), CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    opening.thenRun(() -> timer.cancel(false));
+    return channel;
   }
 
   private void initializeChannel(Channel channel, Http2Session newSession) {
@@ -174,7 +183,7 @@ final class ApiConnection {
                 .pipeline()
                 .addLast(
                     tls.newHandler(
-                        channel.alloc(), uri.getHost(), port, Thread::startVirtualThread)));
+                        channel.alloc(), host, port, Thread::startVirtualThread)));
     newSession.attachChannel(channel);
   }
 }

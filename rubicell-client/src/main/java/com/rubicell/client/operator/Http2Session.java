@@ -1,5 +1,6 @@
 package com.rubicell.client.operator;
 
+import java.util.concurrent.TimeUnit;
 import com.rubicell.transport.ApiHeaders;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -29,6 +30,13 @@ final class Http2Session extends Http2EventAdapter {
   /** The answer to a cease names up to 65,536 spans, each in at most 300 bytes. */
   private static final int MAX_RESPONSE_BYTES = 32 << 20;
 
+  private static final int TICK_MILLIS = 100;
+
+  /** Silence is counted in ticks, so that a pause of this process closes no connection. */
+  private static final int PING_TICK_COUNT = 5;
+
+  private static final int CLOSE_TICK_COUNT = PING_TICK_COUNT + 10;
+
   private static final class Exchange {
     private final CompletableFuture<ApiResponse> response;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -50,6 +58,7 @@ final class Http2Session extends Http2EventAdapter {
           .frameListener(this)
           .build();
   private @Nullable ChannelHandlerContext context;
+  private int silentTickCount;
 
   /** {@code opening} completes when the server's settings arrive. */
   Http2Session(CompletableFuture<Http2Session> opening, EpochTracker epochs) {
@@ -62,6 +71,13 @@ final class Http2Session extends Http2EventAdapter {
     channel
         .pipeline()
         .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext source, Object bytes) {
+                silentTickCount = 0;
+                source.fireChannelRead(bytes);
+              }
+            },
             handler,
             new ChannelInboundHandlerAdapter() {
               @Override
@@ -71,6 +87,27 @@ final class Http2Session extends Http2EventAdapter {
               }
             });
     context = channel.pipeline().context(handler);
+    opening.thenRun(
+        () -> {
+          var ticks =
+              channel
+                  .eventLoop()
+                  .scheduleWithFixedDelay(
+                      this::checkSilence, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+          channel.closeFuture().addListener(_ -> ticks.cancel(false));
+        });
+  }
+
+  /** TCP detects no hung node, because its kernel or a load balancer still acknowledges segments. */
+  private void checkSilence() {
+    ChannelHandlerContext output = Objects.requireNonNull(context);
+    silentTickCount++;
+    if (silentTickCount == PING_TICK_COUNT) {
+      handler.encoder().writePing(output, false, 0, output.newPromise());
+      output.channel().flush();
+    } else if (silentTickCount == CLOSE_TICK_COUNT) {
+      output.pipeline().firstContext().close(); // Waits for no GOAWAY or close_notify to be written.
+    }
   }
 
   /** Fails the opening, unless it has completed. */

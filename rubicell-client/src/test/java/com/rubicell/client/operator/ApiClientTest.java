@@ -1,5 +1,6 @@
 package com.rubicell.client.operator;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -151,6 +152,26 @@ class ApiClientTest {
 
     assertTrue(
         String.valueOf(failure.getMessage()).contains("stopped answering"), failure::toString);
+  }
+
+  @Test
+  void repeatsAnOvertakenChangeWithANewVersion() throws IOException {
+    var versionCount = new AtomicInteger();
+    var sentVersions = new CopyOnWriteArrayList<String>();
+    handleRequests(
+        "/v1/change-version",
+        _ -> createResponse(200, "{\"version\": \"1." + versionCount.incrementAndGet() + "\"}"));
+    server.createContext(
+        "/v1/fleet/include",
+        exchange -> {
+          try (exchange) {
+            sentVersions.add(exchange.getRequestHeaders().getFirst("rubicell-expected-version"));
+            exchange.sendResponseHeaders(sentVersions.size() == 1 ? 412 : 200, -1);
+          }
+        });
+
+    assertEquals(200, client.send("POST", "/v1/fleet/include", "", new byte[0]).status());
+    assertEquals(List.of("1.1", "1.2"), sentVersions);
   }
 
   private void handleRequests(String path, Function<String, ApiResponse> queryHandler) {

@@ -1,5 +1,6 @@
 package com.rubicell.client.operator;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -52,6 +53,7 @@ final class ApiConnectionTest {
   private final BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
   private final List<Integer> receivedBytes = new CopyOnWriteArrayList<>();
   private volatile int serverEpoch = 2;
+  private final AtomicInteger silentConnectionCount = new AtomicInteger();
   private Channel listener;
   private ApiConnection connection;
 
@@ -62,6 +64,9 @@ final class ApiConnectionTest {
             new ServerBootstrap().group(group),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             channel -> {
+              if (silentConnectionCount.getAndDecrement() > 0) {
+                return;
+              }
               channel
                   .pipeline()
                   .addLast(Http2FrameCodecBuilder.forServer().build(), new EchoHandler());
@@ -104,6 +109,22 @@ final class ApiConnectionTest {
     assertEquals(IOException.class, getFailure(unanswered).getClass());
     acceptedChannels.take();
     assertEquals(202, postByte(2).get().status());
+  }
+
+  @Test
+  void replacesAConnectionThatStopsAnswering() throws Exception {
+    postByte(1).get();
+    acceptedChannels.take().pipeline().addFirst(new InputDiscarder());
+
+    assertEquals(IOException.class, getFailure(postByte(2)).getClass());
+    assertEquals(202, postByte(3).get().status());
+  }
+
+  @Test
+  void opensASecondConnectionWhileTheFirstIsSilent() throws Exception {
+    silentConnectionCount.set(1);
+
+    assertEquals(202, postByte(1).get().status());
   }
 
   @Test
@@ -200,6 +221,11 @@ final class ApiConnectionTest {
   private static Throwable getFailure(CompletableFuture<ApiResponse> response) {
     assertThrows(ExecutionException.class, response::get);
     return response.exceptionNow();
+  }
+
+  private static final class InputDiscarder extends SimpleChannelInboundHandler<Object> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object bytes) {}
   }
 
   private final class EchoHandler extends SimpleChannelInboundHandler<Http2DataFrame> {

@@ -1,0 +1,186 @@
+package com.rubicell.client.operator;
+
+import com.rubicell.security.Credentials;
+import com.rubicell.transport.ApiHeaders;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
+
+/**
+ * Single requests over the JDK's client. By itself, that uses only the first address of a name, and
+ * keeps an HTTP/2 connection that no longer answers. Thread-safe.
+ */
+final class HttpTransport {
+  /** One address of an api node. {@code serverName} is its host name if {@code uri} lacks it. */
+  record Target(URI uri, Optional<String> serverName) {
+    Target resolve(String path) {
+      return new Target(uri.resolve(path), serverName);
+    }
+  }
+
+  record Request(String method, Map<String, String> headers, byte[] body, Duration timeout) {}
+
+  /** A HEAD request for {@code path} that is sent while an answer is awaited. */
+  record Probe(String path, Duration interval, Duration timeout) {}
+
+  /** The connection stopped answering, and the next request opens another. */
+  static final class SilenceException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    SilenceException(Throwable cause) {
+      super("stopped answering during the request", cause);
+    }
+  }
+
+  private final Optional<Credentials> credentials;
+  private final EpochTracker epochs;
+  private final Map<Optional<String>, HttpClient> clientsByServerName = new HashMap<>();
+  private final Map<String, Long> lastReceiveNanosByAuthority = new ConcurrentHashMap<>();
+  private boolean isClosed;
+
+  HttpTransport(Optional<Credentials> credentials, EpochTracker epochs) {
+    this.credentials = credentials;
+    this.epochs = epochs;
+  }
+
+  /** Returns {@code endpoint}, and then a target for each further address of its name. */
+  static List<Target> listTargets(URI endpoint) {
+    List<Target> targets = new ArrayList<>(List.of(new Target(endpoint, Optional.empty())));
+    try {
+      InetAddress[] addresses = InetAddress.getAllByName(endpoint.getHost());
+      for (int i = 1; i < addresses.length; i++) {
+        String host = addresses[i].getHostAddress();
+        var uri = new URI(endpoint.getScheme(), null, host, endpoint.getPort(), "/", null, null);
+        targets.add(new Target(uri, Optional.of(endpoint.getHost())));
+      }
+    } catch (UnknownHostException | URISyntaxException _) {
+      // The request to the first target reports an unknown host.
+    }
+    return targets;
+  }
+
+  CompletableFuture<ApiResponse> sendAsync(Target target, Request request) {
+    return sendAsync(getClient(target), target.uri(), request);
+  }
+
+  /**
+   * Waits for the answer while the node answers probes or sends anything else. Over HTTP/2 the
+   * probes share the connection, so the node does not close it as idle.
+   */
+  ApiResponse send(Target target, Request request, Probe probe)
+      throws ExecutionException, InterruptedException {
+    HttpClient client = getClient(target);
+    CompletableFuture<ApiResponse> response = sendAsync(client, target.uri(), request);
+    try {
+      while (true) {
+        try {
+          return response.get(probe.interval().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+          long startNanos = System.nanoTime();
+          CompletableFuture<ApiResponse> answer =
+              sendAsync(
+                  client,
+                  target.uri().resolve(probe.path()),
+                  new Request("HEAD", Map.of(), new byte[0], probe.timeout()));
+          CompletableFuture.anyOf(response, answer).handle((_, _) -> true).get();
+          if (!response.isDone()
+              && answer.isCompletedExceptionally()
+              && !hasReceivedSince(target, startNanos)) {
+            discardClient(target, client);
+            throw new ExecutionException(new SilenceException(answer.exceptionNow()));
+          }
+        }
+      }
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    clientsByServerName.values().forEach(HttpClient::shutdownNow);
+  }
+
+  /** On a slow link, the answer to a probe waits behind the bodies of other answers. */
+  private boolean hasReceivedSince(Target target, long startNanos) {
+    return lastReceiveNanosByAuthority.getOrDefault(target.uri().getAuthority(), startNanos)
+            - startNanos
+        > 0;
+  }
+
+  private CompletableFuture<ApiResponse> sendAsync(HttpClient client, URI uri, Request request) {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(uri)
+            .timeout(request.timeout())
+            .method(
+                request.method(),
+                request.body().length == 0
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(request.body()));
+    request.headers().forEach(builder::header);
+    var body = new ByteArrayOutputStream();
+    return client
+        .sendAsync(
+            builder.build(),
+            HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                chunk -> {
+                  lastReceiveNanosByAuthority.put(uri.getAuthority(), System.nanoTime());
+                  chunk.ifPresent(body::writeBytes);
+                }))
+        .thenApply(
+            response ->
+                epochs.checkEpoch(
+                    new ApiResponse(response.statusCode(), body.toByteArray()),
+                    response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
+        // The request's own timeout ends when the response headers arrive.
+        .orTimeout(2 * request.timeout().toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized HttpClient getClient(Target target) {
+    HttpClient client = clientsByServerName.computeIfAbsent(target.serverName(), this::createClient);
+    if (isClosed) {
+      client.shutdownNow();
+    }
+    return client;
+  }
+
+  /** The JDK's client cannot close one connection. Its other requests may still finish. */
+  private synchronized void discardClient(Target target, HttpClient client) {
+    clientsByServerName.remove(target.serverName(), client);
+    client.shutdown();
+  }
+
+  private HttpClient createClient(Optional<String> serverName) {
+    HttpClient.Builder builder = HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(5));
+    credentials.ifPresent(present -> builder.sslContext(present.createJdkContext()));
+    serverName.ifPresent(
+        name -> {
+          // The server's certificate is then checked against this name.
+          var parameters = new SSLParameters();
+          parameters.setServerNames(List.of(new SNIHostName(name.replaceFirst("\\.$", ""))));
+          builder.sslParameters(parameters);
+        });
+    // Decoding responses on the selector thread saves thread switches. Callers' callbacks still run
+    // in the common pool.
+    return builder.executor(Runnable::run).build();
+  }
+}

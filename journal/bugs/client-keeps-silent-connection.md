@@ -10,3 +10,5 @@
 - **Not chosen.** Closing the connection at a request's timeout: an instruction may be held for 3 s on a healthy one. Moving all requests to Netty: admin ports speak only HTTP/1.1.
 - **Limit.** A node link has no PING. Each node has its own address, so there is no other node to reach.
 - **Tests.** `ApiConnectionTest.replacesAConnectionThatStopsAnswering` and `opensASecondConnectionWhileTheFirstIsSilent`; `ApiClientTest.abandonsAnImportWhoseNodeFailsAProbe`.
+- **On a cluster** behind such a load balancer, a cease after the pause was accepted, and `events --follow` resumed 9.3 s after it. `dispatch send` and `dispatch regions` reached a name's second address, IPv4 or IPv6, behind
+  a refusing one, and its second IPv4 address behind a silent one. Both refused a certificate for another name.

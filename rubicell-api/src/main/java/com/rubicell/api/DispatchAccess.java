@@ -1,8 +1,5 @@
 package com.rubicell.api;
 
-import com.rubicell.transport.ApiHeaders;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,6 +9,7 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.protocol.Environment;
+import com.rubicell.transport.ApiHeaders;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -97,7 +97,11 @@ public final class DispatchAccess {
    * node, another is admitted.
    */
   private <R extends DispatchReply> void forwardQuery(
-      ApiRequest request, DispatchRequest.Query query, Optional<DispatchReply.Ticket> ticket, Class<R> replyType, Consumer<R> consumer) {
+      ApiRequest request,
+      DispatchRequest.Query query,
+      Optional<DispatchReply.Ticket> ticket,
+      Class<R> replyType,
+      Consumer<R> consumer) {
     String caller = request.getCaller().toString();
     int callerCount = openQueryCounts.getOrDefault(caller, 0);
     if (callerCount >= MAX_OPEN_QUERY_COUNT - openQueryCount) {
@@ -323,7 +327,8 @@ public final class DispatchAccess {
               + "'");
     }
     return Optional.of(
-        new DispatchReply.Ticket(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))));
+        new DispatchReply.Ticket(
+            Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))));
   }
 
   public long getWallClockMillis() {

@@ -22,7 +22,8 @@ import java.util.function.Consumer;
  * up on them. An instance serves one leadership.
  *
  * <p>An api node uses a ticket only if the caller still waits after the ticket was issued. So a
- * change that is requested after another was abandoned has a later ticket, and shuts that one out. A caller may also fetch its ticket itself, as the version that it expects.
+ * change that is requested after another was abandoned has a later ticket, and shuts that one out.
+ * A caller may also fetch its ticket itself, as the version that it expects.
  */
 final class CallPreconditions {
   /** Subjects that share a bucket can only cause a needless resend. */

@@ -600,7 +600,8 @@ class OperatorApiTest {
     assertFirstBatteryStaysIncluded();
     assertEquals(
         "HTTP/1.1 200",
-        postExclusionOverHttp1(administrator.getJson("/v1/change-version").get("version").asText()));
+        postExclusionOverHttp1(
+            administrator.getJson("/v1/change-version").get("version").asText()));
     post(administrator, "/v1/fleet/include", "{\"battery_ids\":[\"e1\"]}", 200);
   }
 

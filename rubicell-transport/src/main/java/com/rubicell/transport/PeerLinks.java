@@ -1,7 +1,5 @@
 package com.rubicell.transport;
 
-import java.net.UnknownHostException;
-import java.net.InetAddress;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.Environment;
@@ -27,7 +25,9 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,11 +1,9 @@
 package com.rubicell.client.operator;
 
-import java.util.regex.Pattern;
-import java.util.Comparator;
-import com.rubicell.client.operator.HttpTransport.Target;
-import com.rubicell.client.operator.HttpTransport.Request;
-import com.rubicell.client.operator.HttpTransport.Probe;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.client.operator.HttpTransport.Probe;
+import com.rubicell.client.operator.HttpTransport.Request;
+import com.rubicell.client.operator.HttpTransport.Target;
 import com.rubicell.security.Credentials;
 import com.rubicell.transport.ApiHeaders;
 import com.rubicell.transport.NettyTransport;
@@ -24,6 +22,7 @@ import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,5 @@
 package com.rubicell.client.operator;
 
-import java.io.UncheckedIOException;
-import java.net.UnknownHostException;
-import java.net.InetAddress;
-import java.util.List;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -16,10 +12,14 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -131,7 +131,8 @@ final class ApiConnection {
       // A name look-up blocks.
       CompletableFuture.supplyAsync(this::resolveHost, Thread::startVirtualThread)
           .thenAcceptAsync(
-              addresses -> new SessionOpener(eventLoop, addresses, this::openSession, opening).start(),
+              addresses ->
+                  new SessionOpener(eventLoop, addresses, this::openSession, opening).start(),
               eventLoop)
           .whenComplete(
               (_, failure) -> {
@@ -181,9 +182,7 @@ final class ApiConnection {
         tls ->
             channel
                 .pipeline()
-                .addLast(
-                    tls.newHandler(
-                        channel.alloc(), host, port, Thread::startVirtualThread)));
+                .addLast(tls.newHandler(channel.alloc(), host, port, Thread::startVirtualThread)));
     newSession.attachChannel(channel);
   }
 }

@@ -1,6 +1,5 @@
 package com.rubicell.client.operator;
 
-import java.util.concurrent.TimeUnit;
 import com.rubicell.transport.ApiHeaders;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of one HTTP/2 connection. Used only on its channel's event loop. */
@@ -98,7 +98,9 @@ final class Http2Session extends Http2EventAdapter {
         });
   }
 
-  /** TCP detects no hung node, because its kernel or a load balancer still acknowledges segments. */
+  /**
+   * TCP detects no hung node, because its kernel or a load balancer still acknowledges segments.
+   */
   private void checkSilence() {
     ChannelHandlerContext output = Objects.requireNonNull(context);
     silentTickCount++;
@@ -106,7 +108,10 @@ final class Http2Session extends Http2EventAdapter {
       handler.encoder().writePing(output, false, 0, output.newPromise());
       output.channel().flush();
     } else if (silentTickCount == CLOSE_TICK_COUNT) {
-      output.pipeline().firstContext().close(); // Waits for no GOAWAY or close_notify to be written.
+      output
+          .pipeline()
+          .firstContext()
+          .close(); // Waits for no GOAWAY or close_notify to be written.
     }
   }
 

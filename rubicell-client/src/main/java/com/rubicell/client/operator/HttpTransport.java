@@ -156,7 +156,8 @@ final class HttpTransport {
   }
 
   private synchronized HttpClient getClient(Target target) {
-    HttpClient client = clientsByServerName.computeIfAbsent(target.serverName(), this::createClient);
+    HttpClient client =
+        clientsByServerName.computeIfAbsent(target.serverName(), this::createClient);
     if (isClosed) {
       client.shutdownNow();
     }

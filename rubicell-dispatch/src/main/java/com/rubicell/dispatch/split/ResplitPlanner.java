@@ -31,7 +31,7 @@ public final class ResplitPlanner {
   private static final long MINOR_ERROR_DELAY_MILLIS = 2_000;
 
   private static final long CHECK_INTERVAL_MILLIS = 250;
-  private static final int BATTERIES_PER_TURN = 200_000;
+  private static final int BATTERIES_PER_TIME_SLICE = 200_000;
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -87,16 +87,13 @@ public final class ResplitPlanner {
     this.corrections = corrections;
   }
 
-  /**
-   * Examines regions in rotation, until all are done or the turn's share of the node thread is
-   * used.
-   */
+  /** Examines regions in rotation, until all are done or the time slice is used. */
   public void planResplits() {
     int regionCount = state.getRegionCount();
     long timeMillis = log.getTimeMillis();
     long batteryCount = 0;
     for (int i = 0;
-        i < regionCount && batteryCount < BATTERIES_PER_TURN && log.canUseReserve();
+        i < regionCount && batteryCount < BATTERIES_PER_TIME_SLICE && log.canUseReserve();
         i++) {
       int regionIndex = nextRegionIndex % regionCount;
       nextRegionIndex = regionIndex + 1;

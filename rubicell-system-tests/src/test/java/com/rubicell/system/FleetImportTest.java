@@ -123,7 +123,7 @@ final class FleetImportTest {
                     exchange.getRequestURI().toString(),
                     "text/csv",
                     exchange.getRequestBody().readAllBytes());
-            if (!isFirst.getAndSet(false)) {
+            if (!exchange.getRequestMethod().equals("POST") || !isFirst.getAndSet(false)) {
               exchange.sendResponseHeaders(response.status(), response.body().length);
               exchange.getResponseBody().write(response.body());
             }

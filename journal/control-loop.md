@@ -2,37 +2,67 @@
 
 ## Problem
 
-Dispatch was open-loop. Batteries that deliver 92% left the region 8% short for good, with `shortfall_w` 0. The one reaction, a
-lockout after 9 s below half of a setpoint, removed healthy batteries that respond in 10 to 18 s, in both directions.
+Dispatch was first open-loop: batteries that deliver 92% left a region 8% short for good. The first loop then learned a loss for each battery
+from single readings, clamped to the setpoint, and grew to eleven rules. It had three faults that no further rule could remove:
+
+- The clamp discards a meter's high readings and keeps its low ones. With whole watt-hours, 3 kW became 4.3 kW.
+- Output that nobody commanded was invisible. One stuck inverter of four turned -6 kW into -1 kW, and 100 homes turned 50 kW into 130 kW.
+- An instruction's entry had to sum to its level, so its trim came in a re-split 250 ms later, which sent setpoints twice.
 
 ## Options
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Integral control of the region's error | It is either slow or unstable under a dead time of 30 s |
-| One ratio for a region, moved only as far as the last 45 s of commands require | It is stable, but cannot cover a loss of 40% in 35 s. Taking "moved and then settled" as evidence fails for a region: three batteries that respond after 1, 12 and 30 s settle twice before they are done |
-| A gain for each battery in the journal | An entry for every change of 180,000 estimates |
-| **Evidence for each battery on its gateway, one ratio on the leader** | Chosen |
+| Integral control of the region's error | Not built. It is either slow or unstable with 45 s of dead time |
+| The region's total alone, with every delay up to 45 s allowed | Not built. 20 s after a step, three healthy batteries that take 1, 12 and 30 s show the same total as four that lose a third. Only waiting 45 s tells them apart, and the error counts from 30 s |
+| A gain for each battery in the journal | Not built. An entry for every change of 2,000,000 estimates |
+| A loss for each battery on its gateway | The first loop, last in 4e6afce4 |
+| **Sums from the gateways, and two estimates that change only when the sums rule them out** | Chosen |
 
-A gateway already sees each reading beside its setpoint. `ResponseMonitor` measures the battery's delay at a step, and takes its output as
-evidence once that delay has passed and the output has stopped rising. Until then the last evidence stands. A report carries four sums
-for each region. The leader keeps nothing that a failover could lose, and the journal holds only the trim and the batteries that deliver nothing.
+The missing fact is which commands a reading may answer. `ResponseMonitor` keeps that range for each battery, from its measured response time,
+and judges nothing. A gateway sums outputs and ranges. The sums are linear in the readings, so a meter's steps cancel.
+`OutputHistory` turns windows of 4 to 256 samples into bounds on the region's gain, and intersects them from the shortest until one disagrees.
+`TrimController` moves its estimate only when that lies outside. A response that is still to come widens the bounds, and so cannot move anything.
+That, and no tuned time constant, is why the loop is stable at any dead time.
 
 ## Details that decided the result
 
-- **A battery that has not responded yet** cannot be told from a dead one before 45 s, and dead ones are 0.5% of a fleet, but up to 2% of the
-  running batteries of a small region. After 6 s such a loss is reported as provisional. The leader counts it in full up to 10% of the
-  level, and tapers it to nothing at 20%, where the region as a whole is late. A plain limit of 8% would, by calculation, overshoot by 8% for
-  20 s with three late batteries.
-- **Evidence must survive a trim.** If a changed setpoint discarded it, the trim would vanish with the next report, and return.
-- **A large loss is a limit, and a small one a gain.** A battery that gave 1.8 kW of 5 is expected to give all of 1.5 kW, and not 36% of it.
-- **An inverter may start more slowly than it changes,** so no output at all is never final before 45 s, whatever delay was measured.
-- **A failure is reported for 5 s after its last evidence.** At first it lasted only while the battery had a setpoint. A reconnecting battery
-  loses its share while it is offline, so the finding vanished before any report carried it.
+- **The margin is the window's range over its length.** One wrong reading can move the mean by no more, so it cannot move the trim.
+- **That margin misses a meter step outside the window.** Four meters in phase at 4 kW read 3,600 J eight times in a row, which gave 3% too much.
+  Gateways now count the meters whose readings are all whole watt-hours, and the margin is at least their likely error.
+- **A 10 Wh meter reads 0 J for a minute.** Such seconds count as commanded, up to the last non-zero reading, and the next reading counts for as much less.
+  At first an inverter that ramped through exactly 0 W got that credit too, looked settled, and caused a trim of 11%.
+- **Commands that never stop changing never narrow a range.** A window's output is then compared with the commands of every window up to the longest response time earlier.
+  With two changes in a window of 4, a gap of 400 ms between instructions gave a trim of 33%, so this needs four changes.
+- **Samples from before a change of the gain must be discarded for good.** Left in, they returned whenever the short windows were wide, and gave a lossless
+  battery trims of up to 28% after its derating had ended. Samples that are still on their way must be skipped too.
+- **A dead battery never measures its response time.** Its range of 49 s left a region 1.1% high for that long after its removal. Any battery without a measured time
+  is now overdue after 12 s, and overdue ones count at face value while the late ones have at most a tenth of the power.
+- **A large loss is a limit, and a small one a gain.** Only the second is carried to a very different level.
+- **Tried and removed:** returning to the ordinary gain whenever changing commands allow it. It ended a stale trim sooner, but left fleets with real limits 3% to 5% short.
 
 ## Results
 
-`tracking` in the model of [sparse-split.md](sparse-split.md), 18,000 batteries, three seeds: error p99 0.76%, 0.98% and 0.95%, with regions
-from about 200 batteries; response p50 5.6 to 5.7 s. `ControlLoopTest` holds fleets of 3 to 20 within 1%, with delays of up to 30 s.
+In simulated time, with the field model's distributions, one region holds 30 random levels of 5% to 70% for 60 to 300 s each (10 levels for 3,000 batteries).
+The error is that of the true output, in windows of 10 s from 30 s after a change. These seeds were also used for tuning.
 
-A battery that delivers nothing, and moves to another gateway at each reconnection, is found only if it keeps a share for 22 s there.
+| Batteries | p50; p99, % | With a third of the meters at 1 Wh and 1% stuck |
+|---|---|---|
+| 300, two seeds | 0.04; 0.58 and 0.09; 1.40 | 0.18; 2.00 and 0.24; 2.58 |
+| 1,000 | 0.05; 0.46 | 0.13; 0.92 |
+| 3,000 | | 0.12; 1.16 |
+
+The worst windows are those at a level of 5% to 15%, and those just after failed batteries are replaced, at about 50 s.
+
+Under random levels 1.2 s apart, inverters at 95% gave 98.5% to 98.7% of the mean level before, and now give 99.7% to 100.0%.
+
+RUNS
+
+## Costs
+
+- It is about 190 lines more than the first loop. The wrong guess was that the gateway's part would shrink to a sum.
+- Learned limits are gone. With two of four inverters limited to 30% and frequent levels, the mean output is within 4% of the level, where it was within 1% to 2%.
+- A large loss is now trimmed under frequent levels too, so its trim outlasts it by up to 20 s, where there was none.
+- Taking a battery removes its home from `released_w`, and the loop learns that from readings. Each round leaves the home's load over the battery's setpoint,
+  about 40%, of the error. Estimating it in the split, and holding batteries at 0 W in place of charging them, are not built.
+- A battery that delivers nothing, and moves to another gateway at each reconnection, is found only if it keeps a share for 22 s there.

@@ -13,7 +13,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 ## Power and energy
 
 - Inverters that lose 7% only in export delivered about 97% under reversing instructions 1.2 s apart.
-- Two fleets of imperfect inverters lacked 3.8% and 7.2% of their energy with learned limits, against 2.0% and 3.7% without, in one run each. A learned limit may fall step by step.
 - The projection counts an import for batteries whose export limit is 0, and frees 10% of an import as capacity after any export.
 - For a profile in both directions, a refusal's `available_w` is the export's even if the import is stricter.
 - A booking that needs all energy has no spare capacity for batteries whose gateway cannot send.

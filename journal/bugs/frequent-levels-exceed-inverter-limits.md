@@ -1,5 +1,7 @@
 # Frequent instructions loaded batteries beyond their undeclared limits
 
+This describes the first control loop, which [another](../control-loop.md) has replaced.
+
 **Found by** a model that tested dispatch on real processes.
 
 **Symptom.** Under an instruction every 1.2 s, a region with undeclared inverter limits stayed at 60% to 89% of its level, while some of its batteries were idle.

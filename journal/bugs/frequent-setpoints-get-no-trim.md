@@ -1,5 +1,7 @@
 # Setpoints that change every few seconds got no trim
 
+This describes the first control loop, which [another](../control-loop.md) has replaced.
+
 The fix below was later restricted to losses of up to 8%: see [stale-trim-exceeds-level.md](stale-trim-exceeds-level.md).
 
 **Found by** a model that reviewed the tests, in a simulated cluster.

@@ -1,5 +1,7 @@
 # A region stayed 9% above a falling ramp after it had left a limit
 
+This describes the first control loop, which [another](../control-loop.md) has replaced.
+
 - **Found by** a model that tested dispatch on real processes.
 - **Symptom.** Two inverters ran at an undeclared limit, and then on a falling ramp below it. Their output stayed up to 9% above the level.
 - **Cause.** Below the power that it has proved, a battery with a large loss is assumed to lose 8%. On a ramp it never settles, and its output is never as high as a recent peak, so nothing ended that assumption.

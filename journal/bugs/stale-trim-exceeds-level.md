@@ -1,5 +1,7 @@
 # A stale trim ran a region 45% to 55% above its level
 
+This describes the first control loop, which [another](../control-loop.md) has replaced.
+
 **Found by** a model that tested dispatch on real processes. It was a regression of the [trim for frequent setpoints](frequent-setpoints-get-no-trim.md), and was never released.
 
 **Symptom.** Under an instruction every 1.2 s, a region stayed far above its level for about a minute after a derating had ended, or after its level had fallen below an inverter's undeclared limit.

@@ -56,7 +56,13 @@ The worst windows are those at a level of 5% to 15%, and those just after failed
 
 Under random levels 1.2 s apart, inverters at 95% gave 98.5% to 98.7% of the mean level before, and now give 99.7% to 100.0%.
 
-RUNS
+On a real cluster, on a machine that other work saturated, `tracking` with `--scale 0.05 --regions 8 --duration-s 200 --seed 911` and
+`stuck_percent=1;meter_step_j=3600;meter_step_percent=33` has regions of 600 to 2,500 batteries. Its 100 windows had an error of 0.36% at p50 and 1.57% at p99,
+which misses the target of 1%. Its 8 responses took 6.0 s at p50 and 9.7 s at most. The worst windows follow a region's first ramp: one unmeasured battery makes
+the longest delay 49 s, so a ramp teaches the gain almost nothing. A delay that most of the power has, in place of the longest, is the next thing to try.
+
+Four 5 kW batteries with 1 Wh meters hold 3 kW and 16 kW exactly. For 100,000 batteries in a scattered order, a reading and its part of a scan take the monitor
+101, 107 and 122 ns, against 383, 414 and 409 ns in 1e4f68d7.
 
 ## Costs
 

@@ -183,7 +183,8 @@ final class ResponseMonitor {
   /** Returns whether the output is the battery's own choice, and no response to a command. */
   boolean isReleased(boolean isInstructed) {
     return commandWatts == 0
-        && (ignoresCommands || (!isInstructed && minCommandWatts == maxCommandWatts));
+        ? ignoresCommands || (!isInstructed && minCommandWatts == maxCommandWatts)
+        : hasFailed();
   }
 
   /** Returns whether every reading has been a whole number of watt-hours. */

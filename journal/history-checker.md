@@ -37,3 +37,40 @@ The checker has no model of the control loop: its levels change too often for a 
   refusal is documented. The checker now accepts a refusal only if such a booking exists or the period has begun.
 - **`P1_UNSENT` during an outage was the checker's error.** It now exempts an instruction only if the fault can remove the majority or all gateways, and the feed reports it.
 - **`/v1/regions` stated `instructed_w` for a moment up to 6 ms before its `time`,** which was 2% off on a steep ramp. A change of that day had spread the answer over several tasks. Fixed.
+- **Open: a stuck inverter among homes.** Five batteries of 5 kW had homes of 500 W, two had meters of 1 Wh, and one was stuck at +5 kW. At a level of -6 kW the output swung between -7.5 and +1.5 kW,
+  reached -15 kW when that battery was flagged, and was steady after 57 s. The leader was killed at 35 s. In another region, six homes charged 1.5 kW each, and a settled booking of 3 kW fell to 0.6 kW
+  for some seconds with no change of level. Each was seen in one run at `9d8466cb`, and neither was traced.
+- **A measured baseline is only as good as 10 s of readings.** Six homes of 800 W whose 1 Wh meters stepped together gave 6,480 W instead of 4,800 W, for the whole instruction.
+- **Coarse meters can cost a window.** Six batteries with steps of 10 Wh delivered exactly, and earned nothing in their first window of 10 s, in which no meter had stepped.
+
+## Runs
+
+All ran on 8 CPUs of a shared host, at load averages of 36 to 166, so their latencies mean little. The checker had 240 batteries.
+
+| Commit | Options | Accepted | Readings | Regions recomputed | Result |
+|---|---|---:|---:|---:|---|
+| `f2e0fc32` | `--seed 7733`, three faults, `/3` | 2,108 | 33,666 | 104 | Only the two errors of the checker above |
+| `e3382c91` with sequences | `--seed 11`, three faults, `/4` | 2,244 | 27,591 | 91 | `/v1/regions` above, and refusals of coarse meters, whose fix came later |
+| `9d8466cb` | `--seed 21 --gb-balancing`, overlapping faults of seven nodes | 1,982 | 23,101 | 91 | No violation |
+
+The self-test detected every mutation in each: 78, 83 and 83. Separate scripts, which are not kept, tried the following at `9d8466cb` with plaintext clusters and periods of 10 s.
+
+| Trial | Result |
+|---|---|
+| Upgrades from `e105f15`, `da58602` and `1e4f68d7`, with an instruction running and a booking waiting | Statements unchanged; late readings corrected a period under its old algorithm; the repeated request got its old receipt; the booking ran; both verifiers accepted every bundle |
+| Whole offers booked in 8 regions of unequal batteries that really empty, with the leader killed midway | All 14 blocks were delivered to 100%. First offers were 89.7% to 100% of what the true charges allowed |
+| 13 messages of hubs and batteries: by slot, another hub's battery, unknown and later enrolled, a change of hub | Each had the documented answer, and the statements had exactly the committed joules |
+| Homes at 10 kW, told 5 kW; told their own output; deaf to setpoints | 5 kW within 3 s; no pay; no pay |
+
+## Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| The tests of hubs' slot tables, the library probe, order histories and learned limits were deleted | Their mechanisms are gone. `HubReadingTest`, `HubLibrariesTest` and `SequenceOrderTest` name the same outcomes. Only the names were compared |
+| `holdsMeanOfRandomLevelsAtTheStressRate` had its tolerance doubled | Looser, and then replaced: the mean of three seeds is within 0.3% of the level, or 0.5% with delays of 30 s |
+| The test of undeclared limits under frequent levels allows 4%, not 1% and 2%. Two tests of an ended loss wait 20 s, not 0 and 10 s | **Looser.** That is the price of deleting learned limits |
+| `detectsNonDeliveryWhileSetpointsChange` waits 49 s, not 45 s | Looser, so that 45 s of dead time is no failure |
+| The simulation checks a split's terms with the product's own `findViolation` | Less independent. The history checker computes that sum and bound itself |
+| `fitsEveryBatterysEnergyWithoutAResplit`, an expected failure, was deleted | Its known issue stayed open |
+| The expected failures for prices in a restore's gap, an early reading before a derating, and old machines after a restore were removed or now assert today's behaviour | The first two became limits, not fixes. For the third, clients now compare epochs |
+| Readings may be journaled once in each rank, and may exceed the rating by 36,000 J | As strict for the new rules |

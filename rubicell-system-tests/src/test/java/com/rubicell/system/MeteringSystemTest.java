@@ -85,7 +85,7 @@ final class MeteringSystemTest {
   }
 
   @Test
-  void countsAnEarlyReadingAndRefusesAnAbsurdDate() throws Exception {
+  void countsAnEarlyReadingUntilItsTrueValueArrivesAndRefusesAnAbsurdDate() throws Exception {
     importBattery("early", 5000, "");
     long second = Instant.now().getEpochSecond() + 8;
 
@@ -93,6 +93,10 @@ final class MeteringSystemTest {
 
     assertEquals(1, getGatewayStatus("readings_refused_in_future").asInt());
     waitForRegionValue("early", second, "/energy/metered_j", 77);
+
+    publishRecords("early", formatReading(second, 3000));
+
+    waitForRegionValue("early", second, "/energy/metered_j", 3000);
   }
 
   @Test

@@ -342,7 +342,8 @@ paths:
       operationId: importSystemPrices
       summary: Journal system prices
       x-roles: [administrator]
-      parameters: [{$ref: "#/components/parameters/MarketImportId"}]
+      parameters:
+        - {name: import_id, in: query, description: A repeated request with the same id also reports what earlier attempts added or changed., schema: {$ref: "#/components/schemas/Id"}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -352,7 +353,8 @@ paths:
       operationId: importBaselines
       summary: Journal baselines for periods that are not fixed
       x-roles: [administrator]
-      parameters: [{$ref: "#/components/parameters/MarketImportId"}]
+      parameters:
+        - {name: import_id, in: query, description: A repeated request with the same id also reports what earlier attempts added or changed., schema: {$ref: "#/components/schemas/Id"}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -362,7 +364,8 @@ paths:
       operationId: importBidOfferPrices
       summary: Journal bid and offer prices for periods that are not fixed
       x-roles: [administrator]
-      parameters: [{$ref: "#/components/parameters/MarketImportId"}]
+      parameters:
+        - {name: import_id, in: query, description: A repeated request with the same id also reports what earlier attempts added or changed., schema: {$ref: "#/components/schemas/Id"}}
       requestBody: {$ref: "#/components/requestBodies/MarketFile"}
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
@@ -522,7 +525,6 @@ components:
   securitySchemes:
     clientCertificate: {type: mutualTLS}
   parameters:
-    MarketImportId: {name: import_id, in: query, description: "A repeated request with the same id and file also reports what earlier attempts added or changed, for 6 hours and the latest 200,000 values.", schema: {$ref: "#/components/schemas/Id"}}
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     Period: {name: period, in: path, required: true, description: Its start in Unix seconds divided by the period length., schema: {type: integer, format: int64}}
     Revision: {name: revision, in: path, required: true, schema: {type: string, pattern: "^([0-9]+|latest)$"}}

@@ -20,6 +20,15 @@ buffer, so it allocates nothing, and a hub that reports in one order reads the i
 An attached battery's number leads to its session. Any other is looked up at the dispatch leader. The result holds until the gateway learns of a change of enrolments, which is also
 when a session's would change. A rule by time was considered first: a lookup decides only the seconds before it. That costs the leader one lookup a second for each unattached battery.
 
+| Cores of two gateways, in alternating runs | 1 | 2 | 3 |
+|---|---|---|---|
+| Slots and their tables | 0.80 | 0.86 | 0.90 |
+| Named readings (87c0d061) | 0.77 | 0.78 | 0.70 |
+
+These are 15 s of `bench --workload stress --scale 1.111 --batteries-per-connection 1000 --instructions-per-minute 300 --gateways 2 --shards 1 --warm-up-s 10`, which has 200,000 batteries, on 8 CPUs that other
+work also used. No run had a violation. Other roles varied as much between runs, so the figures show only that the id costs no more. It was not measured at 2,000,000.
+The gateway's package shrank from 4,743 lines to 3,675.
+
 ## Whose reading it is
 
 The hub must have had the battery in the reading's second. Earlier, the present hub could report any second, including those of another hub. The history records only departures, so a

@@ -52,8 +52,9 @@ All ran on 8 CPUs of a shared host, at load averages of 36 to 166, so their late
 | `f2e0fc32` | `--seed 7733`, three faults, `/3` | 2,108 | 33,666 | 104 | Only the two errors of the checker above |
 | `e3382c91` with sequences | `--seed 11`, three faults, `/4` | 2,244 | 27,591 | 91 | `/v1/regions` above, and refusals of coarse meters, whose fix came later |
 | `9d8466cb` | `--seed 21 --gb-balancing`, overlapping faults of seven nodes | 1,982 | 23,101 | 91 | No violation |
+| `96498168` | `--seed 31`, a killed leader and a cut-off minority, `/4` | 1,251 | 17,052 | 65 | Three reports, all the checker's: it counted the offset of a battery that had left, and expected a ramp's point from before a re-split's own time |
 
-The self-test detected every mutation in each: 78, 83 and 83. Separate scripts, which are not kept, tried the following at `9d8466cb` with plaintext clusters and periods of 10 s.
+The self-test detected every mutation in each: 78 in the first, and 83 later. Separate scripts, which are not kept, tried the following at `9d8466cb` with plaintext clusters and periods of 10 s.
 
 | Trial | Result |
 |---|---|

@@ -188,6 +188,12 @@ def check_idle_and_continued(history: History, journal: Journal, report: Report)
             require(started_bits >> placement.offset & 1, "P1_CONTINUATION_DENIED", setpoint, placement, record)
 
 
+def get_member_bits(journal: Journal, index: int, region_id: str) -> int:
+    """Returns the offsets of region_id that no battery has left before the entry index."""
+    placements = (journal.registry[name].get_placement(index) for name in set(journal.region_batteries[region_id]))
+    return sum(1 << item.offset for item in placements if item and item.region_id == region_id)
+
+
 def check_delivery_states(history: History, journal: Journal, report: Report) -> None:
     """DL16: each setpoint gets a final state, and a status counts those states.
 
@@ -214,7 +220,11 @@ def check_delivery_states(history: History, journal: Journal, report: Report) ->
             report.require_condition(body["delivery"].get("pending") == 0, code, body)
         if all(key in records and records[key].time_ms < 1000 * submission.lookups[-1].sent_at - 5000 for key in keys):
             names = ("applied", "unconfirmed", "idle", "continued")
-            expected = {name: sum(getattr(records[key], f"{name}_bits").bit_count() for key in keys) for name in names}
+            member_bits = {key: get_member_bits(journal, *key) for key in keys}
+            expected = {
+                name: sum((getattr(records[key], f"{name}_bits") & member_bits[key]).bit_count() for key in keys)
+                for name in names
+            }
             actual = {name: body["delivery"].get(name) for name in names}
             is_counted = actual == expected or ended_ms > 1000 * submission.lookups[-1].sent_at - 5000
             report.require_condition(is_counted, "DL16_WRONG_DELIVERY_COUNTS", body, expected)

@@ -335,7 +335,14 @@ def check_feed(history: History, journal: Journal, report: Report) -> None:
             if event["event"] == "unsent"
             for item in event["instructions"]
         }
-        require(flagged == reported, "IN22_WRONG_UNSENT_FLAG", sorted(flagged ^ reported))
+        # An event after the last seal may have been committed between two pages, after its outcome was read.
+        sealed = {
+            item["instruction_index"]
+            for event in events
+            if event["event"] == "unsent" and event["index"] <= len(journal.times_ms)
+            for item in event["instructions"]
+        }
+        require(sealed <= flagged <= reported, "IN22_WRONG_UNSENT_FLAG", sorted(flagged ^ reported))
         require(live_flagged <= flagged, "IN22_WRONG_UNSENT_FLAG", sorted(live_flagged - flagged))
     events_by_cause: dict[tuple[int, str], list[Json]] = defaultdict(list)
     for event in history.events:

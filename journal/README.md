@@ -33,6 +33,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Fairness among the callers of queries](query-fairness.md)
 - [Latency of the api node and the operator client](api-latency.md)
 - [The order of requests with equal issue times](request-order.md)
+- [The terms of a split](terms-in-the-entry.md)
 
 ## Delivery
 

@@ -37,7 +37,7 @@ battery's first hub also has the time in which it had none.
 History does not change, so a second that belonged to another hub is refused finally once the gateway's grant covers it. Before, such a reading was refused only when withheld PUBACKs
 seemed to block the hub: 20 of them, or 15 s of silence. An unknown battery, or one that never had a hub, can still be enrolled with an earlier start, so its reading is kept.
 
-The price is that a change of `hub_id` that is imported late loses the new hub's readings until then.
+That rule lost readings whenever an import was late or mistyped, and [was replaced](bugs/late-hub-import-loses-readings.md).
 
 ## PUBACKs
 

@@ -10,6 +10,8 @@ public enum GatewayCounter {
   /** Connections that the gateway refused or ended. */
   CONNECTIONS_TERMINATED,
   MESSAGES_REJECTED,
+  /** Messages that a hub must keep, because a battery in them is not enrolled to it. */
+  MESSAGES_NOT_ENROLLED,
   PACKETS_RECEIVED,
   SOCKET_WRITES;
 

@@ -152,11 +152,8 @@ final class ReadingSubmitter implements UploadListener {
     if (enrolment == null) {
       return;
     }
-    // An attached battery without a history has always belonged to its hub.
-    if (device.isHub
-        && (session == null || !enrolment.formerRatings().isEmpty())
-        && !enrolment.belongsToHub(device.identity.name(), second)) {
-      refuseForeignReading(enrolment, received, row);
+    if (session == null && !enrolment.isReportableByHub(device.identity.name(), second)) {
+      holdUnenrolledReading(received, row);
       return;
     }
     readings.addReading(
@@ -192,21 +189,6 @@ final class ReadingSubmitter implements UploadListener {
       return lookup.enrolment().get();
     }
     return null;
-  }
-
-  /** Handles a reading of a second in which its battery did not belong to the reporting hub. */
-  private void refuseForeignReading(BatteryEnrolment enrolment, ReadingColumns received, int row) {
-    long second = received.getSecond(row);
-    boolean hasLeft = enrolment.hasLeftHub(getSource().getDevice().identity.name(), second);
-    ReadingRefusal refusal = hasLeft ? ReadingRefusal.AFTER_HUB_CHANGE : ReadingRefusal.OTHER_HUB;
-    if (!hasLeft && enrolment.findHubId(second).isEmpty()) {
-      holdUnenrolledReading(received, row);
-    } else if (gateway.uploader.isRefusalFinal(refusal, second)) {
-      handleReadingRefused(
-          createMessageKey(getSource().id, packetId), enrolment.batteryIndex(), second, refusal);
-    } else {
-      holdReading(received.getBatteryIndex(row), received, row);
-    }
   }
 
   /** Holds a reading that becomes valid if its battery is enrolled to the hub. */
@@ -361,6 +343,9 @@ final class ReadingSubmitter implements UploadListener {
     if ((message.enrolmentRejection != null
             || gateway.getTickMillis() - message.arrivalMillis >= HOLD_TIMEOUT_MILLIS)
         && !isCutOff()) {
+      if (message.enrolmentRejection != null && !message.isOverdue) {
+        gateway.counters.incrementLocal(GatewayCounter.MESSAGES_NOT_ENROLLED);
+      }
       if (message.packetId == NO_PACKET_ID || message.connection.checksReasonCodes()) {
         abandonReadings(message, rejection);
         return;

@@ -136,8 +136,7 @@ class GatewayReportTest {
         "battery_id b4 is not enrolled to hub h1",
         hub.awaitEvent("detached").get("reason").asText());
     hub.sendReport(formatReading("b4", second, 1));
-    hub.expectPacket("PUBACK", 0x83, "other_hub");
-    assertEquals("b4", hub.awaitEvent("reading_refused").get("battery_id").asText());
+    hub.expectPacket("PUBACK", 0x87, "battery_id b4 is not enrolled to hub h1");
     hub.sendReport(formatReading("b2", second, 99_999));
 
     assertEquals("b2", hub.awaitEvent("reading_refused").get("battery_id").asText());
@@ -169,7 +168,7 @@ class GatewayReportTest {
 
     assertEquals(700, hub.awaitEvent("detached").get("slot").asInt());
     hub.sendReport(formatReading("b2", fixture.getSecond() + 1, 1));
-    hub.expectPacket("PUBACK", 0x83, "after_hub_change");
+    hub.expectPacket("PUBACK", 0x87, "battery_id b2 is not enrolled to hub h1");
   }
 
   @Test

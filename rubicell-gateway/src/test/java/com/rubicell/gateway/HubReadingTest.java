@@ -131,26 +131,63 @@ class HubReadingTest {
     assertEquals(1, countCommittedReadings());
   }
 
+  @Test
+  void takesNoSecondAfterTheBatteryLeftTheHub() {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h1");
+    assertEquals(List.of(0), sendReading(hub, "b2", oldSecond));
+
+    long departureSecond = moveBattery("h2");
+
+    assertEquals(List.of(0), sendReading(hub, "b2", departureSecond));
+    assertEquals(List.of(0x87), sendReading(hub, "b2", departureSecond + 1));
+    assertEquals(2, countCommittedReadings());
+  }
+
+  @Test
+  void takesNoSecondFromAHubThatNeverHadTheBattery() {
+    long departureSecond = moveBattery("h2");
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h3");
+
+    for (long second = departureSecond - 1; second <= departureSecond + 1; second++) {
+      assertEquals(List.of(0x87), sendReading(hub, "b2", second));
+    }
+    assertEquals(0, countCommittedReadings());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void takesOnlyTheSecondsInWhichTheBatteryBelongedToTheHub(boolean isAttached) {
-    JsonClient hub = connectHub();
-    assertEquals(List.of(0), sendReading(hub, "b2", oldSecond));
-    long departureSecond = moveBattery("h2");
-    assertEquals(List.of(0x83), sendReading(hub, "b2", departureSecond + 1));
-    long returnSecond = moveBattery("h1");
+  void commitsTheKeptReadingsOfTheNewHubAfterALateImport(boolean isAttached) {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h2");
+    assertEquals(List.of(0x87), sendReading(hub, "b2", oldSecond));
+    assertEquals(0, countCommittedReadings());
+
+    moveBattery("h2");
     if (isAttached) {
       attachBatteries(hub, "b2");
     }
-    JsonClient otherHub = JsonClient.connectSubscriber(fixture, "hub:h2");
 
-    for (long second = departureSecond - 1; second <= returnSecond + 1; second++) {
-      boolean isAway = second > departureSecond && second < returnSecond;
-      assertEquals(List.of(isAway ? 0x83 : 0), sendReading(hub, "b2", second));
-      boolean isAtOtherHub = second >= departureSecond && second <= returnSecond;
-      assertEquals(List.of(isAtOtherHub ? 0 : 0x83), sendReading(otherHub, "b2", second));
+    assertEquals(List.of(0), sendReading(hub, "b2", oldSecond));
+    assertEquals(1, countCommittedReadings());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4400})
+  void commitsTheWithheldReadingsOnceAWrongImportIsCorrected(int resendCount) {
+    String report = formatReading("b2", moveBattery("mistyped") + 1, 1);
+    JsonClient hub = connectHub();
+    for (int count = 0; count < resendCount; count++) {
+      hub.resendMessage("report", report);
     }
-    assertEquals(Optional.empty(), hub.findEvent("detached"));
+    assertEquals(List.of(0), sendReading(hub, "b3", oldSecond));
+    hub.runSeconds(10);
+    assertEquals(List.of(), hub.takeReasonCodes());
+    assertEquals(resendCount, gateway.getCounters().getCount(GatewayCounter.MESSAGES_NOT_ENROLLED));
+
+    moveBattery("h1");
+
+    hub.runSeconds(2);
+    assertEquals(Collections.nCopies(resendCount, 0), hub.takeReasonCodes());
+    assertEquals(resendCount - 1, gateway.getUploader().getStatistics().duplicateCount());
   }
 
   @Test
@@ -177,10 +214,9 @@ class HubReadingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"b3, -9, 0", "b2, -9, 0", "b2, 1, 0x83"})
-  void answersAFullQueueOfResendsForBatteriesThatItNeverAttaches(
-      String batteryId, int secondsAfterMove, int expectedCode) {
-    String report = formatReading(batteryId, moveBattery("h2") + secondsAfterMove, 1);
+  @ValueSource(strings = {"b3", "b2"})
+  void answersAFullQueueOfResendsForBatteriesThatItNeverAttaches(String batteryId) {
+    String report = formatReading(batteryId, moveBattery("h2") - 9, 1);
     JsonClient hub = connectHub();
 
     for (int count = 0; count < 4400; count++) {
@@ -188,7 +224,7 @@ class HubReadingTest {
     }
 
     hub.runSeconds(40);
-    assertEquals(Collections.nCopies(4400, expectedCode), hub.takeReasonCodes());
+    assertEquals(Collections.nCopies(4400, 0), hub.takeReasonCodes());
     assertTrue(hub.isOpen());
   }
 

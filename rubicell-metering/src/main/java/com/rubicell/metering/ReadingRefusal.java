@@ -16,11 +16,7 @@ public enum ReadingRefusal {
   /** Its energy exceeds the battery's rated power by more than 10% and a meter step. */
   EXCEEDS_RATING,
   /** Its instruction index is negative. */
-  INVALID_INSTRUCTION_INDEX,
-  /** The battery had left the reporting hub before its second. */
-  AFTER_HUB_CHANGE,
-  /** The battery belonged to another hub in its second, and not to the reporting one before. */
-  OTHER_HUB;
+  INVALID_INSTRUCTION_INDEX;
 
   /** Returns the name used in replies to batteries, such as {@code in_future}. */
   public String getLabel() {

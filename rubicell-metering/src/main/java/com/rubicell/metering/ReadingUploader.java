@@ -115,11 +115,6 @@ public final class ReadingUploader {
     }
   }
 
-  /** Returns whether a refusal is certain enough for the battery to delete the reading. */
-  public boolean isRefusalFinal(ReadingRefusal refusal, long second) {
-    return validator.isFinal(refusal, second);
-  }
-
   /** Gives a shard its part of the credit. Call it for each battery that attaches. */
   public void trackShard(int shardIndex) {
     getShardQueues(shardIndex);

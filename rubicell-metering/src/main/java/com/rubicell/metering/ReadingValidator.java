@@ -22,8 +22,8 @@ final class ReadingValidator {
   private static final long MAX_PERCENT_OF_RATING = 110;
 
   /**
-   * A grant covers only committed entries, so it shows the rating and hub of a second only if it is
-   * this much later than the second's start. Commits take milliseconds.
+   * A grant covers only committed entries, so it shows the rating of a second only if it is this
+   * much later than the second's start. Commits take milliseconds.
    */
   private static final long RATING_CONFIRMATION_SECONDS = 2;
 
@@ -47,7 +47,7 @@ final class ReadingValidator {
       case IN_FUTURE ->
           second > wallClockSecond + MAX_LEAD_SECONDS && enrolment.isJournalTimeAdvancing();
       case PAST_CORRECTION_HORIZON -> second < wallClockSecond - CORRECTION_HORIZON_SECONDS;
-      case EXCEEDS_RATING, AFTER_HUB_CHANGE, OTHER_HUB ->
+      case EXCEEDS_RATING ->
           enrolment.getConfirmedTimeMillis() / 1000 >= second + RATING_CONFIRMATION_SECONDS;
       case BEFORE_ENROLMENT, AFTER_RETIREMENT, INVALID_INSTRUCTION_INDEX -> true;
     };

@@ -787,10 +787,10 @@ class BatteryClientTest {
     assertTrue(hub.addReading(1, 11, 100, 0));
     runSeconds(1);
 
-    sendCommand("{'type':'reading_refused','battery_id':'y','second':11,'reason':'other_hub'}");
+    sendCommand("{'type':'reading_refused','battery_id':'y','second':11,'reason':'in_future'}");
     sendAcknowledgement(1, 0x83);
 
-    assertEquals(List.of("acknowledged 11", "other_hub 11"), events);
+    assertEquals(List.of("acknowledged 11", "in_future 11"), events);
   }
 
   private BatteryClient connectHub() {

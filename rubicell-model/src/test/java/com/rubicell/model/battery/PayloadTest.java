@@ -81,7 +81,7 @@ class PayloadTest {
     writer.writeAttached(2);
     writer.writeDetached(2, "retired");
     writer.writeReadingRefused(3, 17, "in_future");
-    writer.writeNamedReadingRefused("b3", 17, "other_hub");
+    writer.writeNamedReadingRefused("b3", 17, "in_future");
     writer.writeError("\"£\"");
     var decoded = new MutableSetpoint();
 
@@ -103,7 +103,7 @@ class PayloadTest {
             "handleAttached[2]",
             "handleDetached[2, retired]",
             "handleReadingRefused[3, 17, in_future]",
-            "handleNamedReadingRefused[b3, 17, other_hub]",
+            "handleNamedReadingRefused[b3, 17, in_future]",
             "handleError[\"£\"]"),
         calls.subList(1, calls.size()));
     assertEquals(formatHex(createDocumentedSetpoint()), formatHex(decoded));

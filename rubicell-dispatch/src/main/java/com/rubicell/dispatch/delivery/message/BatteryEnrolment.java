@@ -53,27 +53,14 @@ public record BatteryEnrolment(
   }
 
   /**
-   * Returns the battery's hub at the start of {@code second}, or an empty string. The history does
-   * not record when a battery without a hub got one, so that hub also has the time before.
+   * Returns whether the hub has the battery, or still had it in {@code second} or later. An import
+   * can follow the move that it describes, so it gives no lower bound for {@code second}.
    */
-  public String findHubId(long second) {
-    String foundId = hubId;
-    for (int i = 0; i < formerRatings.size() && second <= formerRatings.get(i).lastSecond(); i++) {
-      String formerId = formerRatings.get(i).hubId();
-      foundId = formerId.isEmpty() ? foundId : formerId;
-    }
-    return foundId;
-  }
-
-  /** Returns whether the battery belonged to the hub at the start or the end of {@code second}. */
-  public boolean belongsToHub(String reportingHubId, long second) {
-    return findHubId(second).equals(reportingHubId) || findHubId(second + 1).equals(reportingHubId);
-  }
-
-  /** Returns whether the battery left the hub before {@code second}. */
-  public boolean hasLeftHub(String formerHubId, long second) {
-    return formerRatings.stream()
-        .anyMatch(former -> former.lastSecond() < second && former.hubId().equals(formerHubId));
+  public boolean isReportableByHub(String reportingHubId, long second) {
+    return hubId.equals(reportingHubId)
+        || formerRatings.stream()
+            .anyMatch(
+                former -> second <= former.lastSecond() && former.hubId().equals(reportingHubId));
   }
 
   /**

@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -24,6 +25,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -62,6 +64,14 @@ final class PeerLinks {
   private static final long MAX_RECONNECT_DELAY_MILLIS = 500;
   private static final long WARM_UP_INTERVAL_MILLIS = 500;
   private static final long PEER_CHECK_INTERVAL_MILLIS = 250;
+
+  private static final int CHECKS_PER_HEARTBEAT = 8;
+
+  /**
+   * Five heartbeat intervals. TCP notices a dead path sooner, but not a proxy that acknowledges
+   * data and forwards none.
+   */
+  private static final int READ_TIMEOUT_SECONDS = 10;
 
   /** Each name look-up has its own thread, so that a slow one delays no other link. */
   private static final Executor LOOKUP_EXECUTOR =
@@ -111,7 +121,7 @@ final class PeerLinks {
     this.droppedFrames = meterRegistry.counter("rubicell.link.dropped.messages");
     this.unsupportedMessages = meterRegistry.counter("rubicell.link.unsupported.messages");
     eventLoop.scheduleWithFixedDelay(
-        () -> List.copyOf(openLinks).forEach(Link::closeIfRefused),
+        () -> List.copyOf(openLinks).forEach(Link::checkPeer),
         PEER_CHECK_INTERVAL_MILLIS,
         PEER_CHECK_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -269,6 +279,7 @@ final class PeerLinks {
     private @Nullable LinkHello peerHello;
     private boolean isClosed;
     private int formatVersion;
+    private int checkCount;
 
     Link(@Nullable LinkKey key) {
       this.key = key;
@@ -280,6 +291,7 @@ final class PeerLinks {
       channel
           .pipeline()
           .addLast(
+              new ReadTimeoutHandler(READ_TIMEOUT_SECONDS),
               new LengthFieldBasedFrameDecoder(
                   Environment.MAX_MESSAGE_BYTES + 2 * Integer.BYTES,
                   0,
@@ -338,7 +350,7 @@ final class PeerLinks {
       }
       if (readyChannel == null) {
         handleHello(context.channel(), authenticator.decodeHello(frame));
-      } else {
+      } else if (frame.isReadable()) {
         frameConsumer.accept(Objects.requireNonNull(key).peer(), frame);
       }
     }
@@ -361,8 +373,15 @@ final class PeerLinks {
       discardLink();
     }
 
-    /** Closes an open link whose peer has since been revoked or replaced, or has expired. */
-    void closeIfRefused() {
+    /**
+     * Sends a heartbeat, which is an empty frame, when one is due. Closes the link if its peer has
+     * since been revoked or replaced, or has expired.
+     */
+    void checkPeer() {
+      Channel channel = Objects.requireNonNull(readyChannel);
+      if (++checkCount % CHECKS_PER_HEARTBEAT == 0) {
+        channel.writeAndFlush(Unpooled.copyInt(0), channel.voidPromise());
+      }
       LinkHello hello = Objects.requireNonNull(peerHello);
       try {
         if (peerCertificate != null) {
@@ -371,7 +390,7 @@ final class PeerLinks {
         authenticator.checkEpoch(hello);
         authenticator.checkInstallations(hello);
       } catch (FormatException e) {
-        Objects.requireNonNull(readyChannel).pipeline().fireExceptionCaught(e);
+        channel.pipeline().fireExceptionCaught(e);
       }
     }
 

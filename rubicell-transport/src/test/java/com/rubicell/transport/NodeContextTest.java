@@ -253,7 +253,7 @@ class NodeContextTest {
                   TimeUnit.MILLISECONDS.toNanos(100),
                   () -> environment.send(replica, new Echo(new byte[0]))));
 
-      assertEquals(-1, socket.getInputStream().read());
+      assertFalse(skipMessage(socket));
     }
     assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
   }
@@ -326,12 +326,25 @@ class NodeContextTest {
   }
 
   @Test
+  void sendsHeartbeatsAndClosesALinkWhosePeerStopsSending() throws Exception {
+    Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
+    try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
+      assertTrue(readHelloAndAnswer(socket));
+
+      int maxByteCount = 30 * Integer.BYTES;
+      byte[] remainder = socket.getInputStream().readNBytes(maxByteCount);
+      assertTrue(remainder.length > 0 && remainder.length < maxByteCount);
+      assertArrayEquals(new byte[remainder.length], remainder);
+    }
+  }
+
+  @Test
   void closesTheLinkOfARevokedCertificate() throws Exception {
     Credentials credentials = issueCredentials(AccessRole.NODE, CLIENT.toString());
     try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
       assertTrue(readHelloAndAnswer(socket));
       server.getRevocations().revoke(credentials.certificate().getSerialNumber().toString(16));
-      assertEquals(-1, socket.getInputStream().read());
+      assertFalse(skipMessage(socket));
     }
     assertFalse(isAnswered(credentials, createHello(), new Echo(new byte[0])));
   }
@@ -461,7 +474,7 @@ class NodeContextTest {
     var credentials = new Credentials(authority.getCertificate(), certificate, keys.getPrivate());
     try (Socket socket = sendMessages(credentials, createHello(), new Echo(new byte[0]))) {
       assertTrue(readHelloAndAnswer(socket));
-      assertEquals(-1, socket.getInputStream().read());
+      assertFalse(skipMessage(socket));
       assertFalse(Instant.now().isBefore(certificate.getNotAfter().toInstant()));
     }
   }
@@ -703,11 +716,25 @@ class NodeContextTest {
   }
 
   private static boolean readHelloAndAnswer(Socket socket) throws IOException {
+    boolean hasHello = skipMessage(socket);
+    return hasHello && skipMessage(socket);
+  }
+
+  /**
+   * Returns false at the end of the stream. Echoes heartbeats, so that the link cannot time out.
+   */
+  private static boolean skipMessage(Socket socket) throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     try {
-      input.skipNBytes(input.readInt());
-      input.skipNBytes(input.readInt());
-      return true;
+      for (int heartbeatCount = 0; heartbeatCount < 30; heartbeatCount++) {
+        int length = input.readInt();
+        if (length > 0) {
+          input.skipNBytes(length);
+          return true;
+        }
+        socket.getOutputStream().write(new byte[Integer.BYTES]);
+      }
+      throw new AssertionError("the link carried only heartbeats for a minute");
     } catch (EOFException e) {
       return false;
     }

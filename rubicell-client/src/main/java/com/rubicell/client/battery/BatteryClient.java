@@ -84,6 +84,10 @@ public final class BatteryClient {
    */
   private @Nullable GatewayConnection standby;
 
+  /** As the application gave them. The selector has their addresses. */
+  private List<InetSocketAddress> gateways;
+
+  private @Nullable Future<?> resolution;
   private int standbyTimeoutSeconds;
   private boolean isEnabled;
   private boolean isConnecting;
@@ -148,6 +152,7 @@ public final class BatteryClient {
             .toList();
     this.failureListener = failureListener;
     this.selector = new GatewaySelector(options.gateways(), options.preferredGateway(), random);
+    this.gateways = options.gateways();
     this.random = random;
     this.phaseMillis = random.nextInt(MIN_PHASE_MILLIS, MAX_PHASE_MILLIS);
     this.ids =
@@ -175,6 +180,11 @@ public final class BatteryClient {
   public void connect() {
     isEnabled = !isClosed;
     failureCount = 0;
+    if (resolution == null) {
+      resolution = resolveGateways(selector::setInitialAddresses);
+      resolution.addListener(_ -> openConnection());
+      return;
+    }
     if (connection == null && !isConnecting) {
       selector.selectGateway(selector.getPreferred());
     }
@@ -182,11 +192,26 @@ public final class BatteryClient {
   }
 
   /**
-   * Replaces the gateways, for example after resolving their DNS name again. An equal share of all
-   * clients then moves to each added gateway, within 150 s.
+   * Replaces the gateways, and resolves their names again. An equal share of all clients then moves
+   * to each added gateway, within 150 s.
    */
   public void setGateways(List<InetSocketAddress> gateways) {
-    selector.setGateways(gateways);
+    if (gateways.isEmpty()) {
+      throw new IllegalArgumentException("gateways must not be empty");
+    }
+    this.gateways = List.copyOf(gateways);
+    resolution = resolveGateways(selector::setGateways);
+  }
+
+  private Future<?> resolveGateways(Consumer<List<InetSocketAddress>> consumer) {
+    List<InetSocketAddress> names = gateways;
+    Future<List<InetSocketAddress>> result = options.connector().resolveGateways(names, eventLoop);
+    return result.addListener(
+        _ -> {
+          if (result.isSuccess() && names.equals(gateways)) {
+            consumer.accept(result.getNow());
+          }
+        });
   }
 
   /** Goes offline until {@link #connect}. Readings are still collected. */
@@ -379,6 +404,9 @@ public final class BatteryClient {
     reportFailure(reason);
     failureCount = nextFailureCount;
     selector.selectOther(options.usesFastFailover());
+    if (resolution != null && resolution.isDone()) {
+      resolution = resolveGateways(selector::setGateways);
+    }
     long backoffMillis =
         Math.min(
             MAX_BACKOFF_MILLIS, (long) MIN_BACKOFF_MILLIS << Math.min(failureCount, Short.SIZE));

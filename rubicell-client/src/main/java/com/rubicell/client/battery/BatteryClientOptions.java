@@ -9,6 +9,7 @@ import java.util.List;
  * How a {@link BatteryClient} connects.
  *
  * @param identity the battery or hub; with TLS, the identity in its certificate
+ * @param gateways each address of a host name counts as a gateway
  * @param preferredGateway the index in {@code gateways} of the one to try first
  * @param usesFastFailover whether to leave a silent gateway early, for another site, and to retry
  *     refused connections at least every 4 s. Gateways with one host name count as one site.

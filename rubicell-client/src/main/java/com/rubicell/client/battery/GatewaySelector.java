@@ -1,5 +1,6 @@
 package com.rubicell.client.battery;
 
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +40,35 @@ final class GatewaySelector {
     return preferred;
   }
 
+  /**
+   * Replaces the configured gateways by their addresses. If the preferred one's name has gained
+   * addresses, clients spread over those of the first one's IP version.
+   */
+  void setInitialAddresses(List<InetSocketAddress> addresses) {
+    List<InetSocketAddress> candidates = selectPreferredName(addresses);
+    if (!candidates.equals(selectPreferredName(gateways)) && !candidates.isEmpty()) {
+      boolean isIpv6 = candidates.getFirst().getAddress() instanceof Inet6Address;
+      preferred =
+          drawAddress(
+              candidates.stream()
+                  .filter(each -> isIpv6 == (each.getAddress() instanceof Inet6Address))
+                  .toList());
+    }
+    gateways = addresses;
+    selectGateway(preferred);
+  }
+
+  private List<InetSocketAddress> selectPreferredName(List<InetSocketAddress> addresses) {
+    return addresses.stream()
+        .filter(each -> each.getHostString().equals(preferred.getHostString()))
+        .filter(each -> each.getPort() == preferred.getPort())
+        .toList();
+  }
+
   /** Changes the preference of just enough clients to give each added gateway an equal share. */
   void setGateways(List<InetSocketAddress> updated) {
-    if (updated.isEmpty()) {
-      throw new IllegalArgumentException("gateways must not be empty");
+    if (updated.size() == gateways.size() && updated.containsAll(gateways)) {
+      return;
     }
     InetSocketAddress drawn = drawAddress(updated);
     if (!gateways.contains(drawn) || !updated.contains(preferred)) {

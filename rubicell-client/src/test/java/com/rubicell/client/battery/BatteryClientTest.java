@@ -1,6 +1,7 @@
 package com.rubicell.client.battery;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -20,11 +21,14 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -587,6 +591,69 @@ class BatteryClientTest {
     runUntilAttemptCount(2);
 
     assertEquals(added, attempts.getLast());
+  }
+
+  @Test
+  void triesEveryAddressOfANameAndResolvesItAgainAfterAFailure() {
+    List<InetSocketAddress> addresses =
+        new ArrayList<>(List.of(createAddress(1), createAddress(2)));
+    var connector =
+        new GatewayConnector() {
+          @Override
+          public Future<?> openStream(
+              InetSocketAddress gateway,
+              EventLoop eventLoop,
+              Function<ByteStream, ByteStream.Receiver> receiverFactory) {
+            attempts.add(gateway);
+            return eventLoop.newFailedFuture(new ConnectException("refused"));
+          }
+
+          @Override
+          public Future<List<InetSocketAddress>> resolveGateways(
+              List<InetSocketAddress> gateways, EventLoop eventLoop) {
+            return eventLoop.newSucceededFuture(List.copyOf(addresses));
+          }
+        };
+    client.close();
+    attempts.clear();
+    new BatteryClient(
+            loop.eventLoop(),
+            new BatteryClientOptions(
+                new Identity(AccessRole.BATTERY, "b1"),
+                GATEWAYS.subList(0, 1),
+                0,
+                PayloadFormat.JSON,
+                connector),
+            List.of(new RecordingDevice()),
+            ReadingOutbox.useMemoryOnly(),
+            failures::add)
+        .connect();
+
+    runSeconds(5);
+    assertEquals(Set.copyOf(addresses), Set.copyOf(attempts));
+    addresses.add(createAddress(3));
+    runSeconds(20);
+    assertEquals(Set.copyOf(addresses), Set.copyOf(attempts));
+  }
+
+  @Test
+  void clientsSpreadOverTheAddressesOfThePreferredName() {
+    Set<InetSocketAddress> preferences = new HashSet<>();
+    var random = new SplittableRandom(1);
+    for (int count = 0; count < 100; count++) {
+      var selector = new GatewaySelector(GATEWAYS, 0, random);
+      selector.setInitialAddresses(List.of(createAddress(1), createAddress(2), GATEWAYS.get(1)));
+      preferences.add(selector.getCurrent());
+    }
+
+    assertEquals(Set.of(createAddress(1), createAddress(2)), preferences);
+  }
+
+  private static InetSocketAddress createAddress(int lastByte) {
+    return new InetSocketAddress(
+        assertDoesNotThrow(
+            () -> InetAddress.getByAddress("first", new byte[] {127, 0, 0, (byte) lastByte})),
+        1);
   }
 
   @Test

@@ -15,12 +15,37 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GatewayConnectorTest {
   private static final int TLS_HANDSHAKE_RECORD = 22;
+
+  @Test
+  void addsTheAddressesOfANameToTheGivenOne() throws Exception {
+    EventLoopGroup group = NettyTransport.createEventLoopGroup("test", 1);
+    try {
+      var given =
+          new InetSocketAddress(
+              InetAddress.getByAddress("localhost", new byte[] {127, 0, 0, 9}), 1);
+      List<InetSocketAddress> addresses =
+          GatewayConnector.createConnector(group, (_, _) -> Optional.empty())
+              .resolveGateways(List.of(given), group.next())
+              .get();
+
+      assertEquals(
+          Stream.concat(
+                  Stream.of(given.getAddress()), Stream.of(InetAddress.getAllByName("localhost")))
+              .distinct()
+              .toList(),
+          addresses.stream().map(InetSocketAddress::getAddress).toList());
+    } finally {
+      var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
 
   @Test
   void closesTheSocketOfACancelledHandshake() throws IOException {

@@ -43,8 +43,13 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   sealed interface Command permits Instruct, Move, WideResplit {}
 
   /** With an {@code instructionIndex} other than 0, it is a re-split of that instruction. */
-  record Instruct(int regionIndex, int baseWatts, int durationMillis, long instructionIndex)
+  record Instruct(
+      int regionIndex, int baseWatts, int durationMillis, long instructionIndex, byte[] heldOffsets)
       implements Command {
+    Instruct(int regionIndex, int baseWatts, int durationMillis, long instructionIndex) {
+      this(regionIndex, baseWatts, durationMillis, instructionIndex, new byte[0]);
+    }
+
     Instruct(int regionIndex, int baseWatts, int durationMillis) {
       this(regionIndex, baseWatts, durationMillis, 0);
     }
@@ -132,7 +137,12 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   private void applyCommand(EntryHeader header, Command command) {
     long index = header.index();
     switch (command) {
-      case Instruct(int regionIndex, int baseWatts, int durationMillis, long instructionIndex) -> {
+      case Instruct(
+              int regionIndex,
+              int baseWatts,
+              int durationMillis,
+              long instructionIndex,
+              byte[] heldOffsets) -> {
         int[] watts =
             IntStream.range(baseWatts, baseWatts + getBatteryCount(regionIndex)).toArray();
         coordinator.setCurrentSetpoints(
@@ -145,6 +155,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
                 /* isStop= */ false,
                 watts.length,
                 new byte[2],
+                heldOffsets,
                 () -> List.of(IntColumn.createSelector(IntColumn.encode(watts)))));
         if (instructionIndex == 0) {
           coordinator.awaitBarrier(
@@ -164,6 +175,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
                   /* isStop= */ false,
                   offsetCount,
                   new byte[2],
+                  new byte[0],
                   () ->
                       List.of(
                           IntColumn.createSelector(

@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,9 +101,11 @@ public final class Schedule {
           instructionIndex,
           profile.startMillis(),
           profile.offsetsMillis(),
-          Arrays.stream(profile.watts()).allMatch(watts -> watts == 0),
+          Arrays.stream(profile.watts()).allMatch(watts -> watts == 0)
+              && BitSet.valueOf(split.heldOffsets()).isEmpty(),
           IntColumn.countValues(split.columns().getFirst()),
           split.columnIndexes(),
+          split.heldOffsets(),
           () -> {
             synchronized (selectors) {
               if (selectors.isEmpty()) {

@@ -267,7 +267,7 @@ public final class BatterySession {
 
   /** Another gateway may have sent the battery a later re-split of the same instruction. */
   private boolean isExplainedByLastStop(int joules) {
-    return !sent.hasPower()
+    return !sent.isHeld()
         && readingInstructionIndex == sent.getTimes().instructionIndex()
         && (ResponseMonitor.isStandby(joules)
             || sent.getTimes().setpointIndex() == region.getLatestIndex());
@@ -302,8 +302,8 @@ public final class BatterySession {
     removeReplacedIndexesBelow(setpointIndex);
     confirmedIndex = Math.max(confirmedIndex, setpointIndex);
     drainUnconfirmedIndexes(setpointIndex + 1);
-    // A battery that has confirmed 0 W needs no lease.
-    if (hasAppliedLastSent() && !sent.hasPower()) {
+    // A battery that has confirmed its release needs no lease.
+    if (hasAppliedLastSent() && !sent.isHeld()) {
       appliedIndex = 0;
       setIdle(true);
     }
@@ -342,7 +342,7 @@ public final class BatterySession {
 
   /** Returns whether the battery may deliver power under a setpoint of this session. */
   boolean mayBeRunning() {
-    return mayHoldLease() || !replacedIndexes.isEmpty() || sent.hasPower() || attemptCount > 0;
+    return mayHoldLease() || !replacedIndexes.isEmpty() || sent.isHeld() || attemptCount > 0;
   }
 
   /** Returns every setpoint of this session that the battery may follow, or be about to. */

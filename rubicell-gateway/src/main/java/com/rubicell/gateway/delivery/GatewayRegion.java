@@ -26,12 +26,14 @@ final class GatewayRegion {
 
   final FanOutQueue queue = new FanOutQueue();
 
-  /** The batteries that have confirmed 0 W, or whose readings show that they follow nothing. */
+  /**
+   * The batteries that have confirmed a release, or whose readings show that they follow nothing.
+   */
   final BitSet idleOffsets = new BitSet();
 
   /**
-   * The batteries that an entry has given power since they were last seen idle. One that has fallen
-   * silent here may have got that power from another gateway.
+   * The batteries that an entry has held since they were last seen idle. One that has fallen silent
+   * here may have got that setpoint from another gateway.
    */
   final BitSet assignedOffsets = new BitSet();
 

@@ -14,6 +14,7 @@ final class SentSetpoint {
   private SetpointTimes times = SetpointTimes.NONE;
   private long sentMillis;
   private int finalWatts;
+  private boolean isHeld;
 
   /** The first of the consecutive setpoints that have had this power. */
   private long powerIndex;
@@ -28,6 +29,7 @@ final class SentSetpoint {
     times = batch.times;
     sentMillis = journalTimeMillis;
     finalWatts = batch.getWatts(row, times.getPointCount() - 1);
+    isHeld = batch.isHeld(row);
     wattsByPoint = null;
     if (!batch.isConstant(row)) {
       wattsByPoint = new int[times.getPointCount()];
@@ -80,7 +82,7 @@ final class SentSetpoint {
    * Returns whether a point is near whose time the drift of the battery's clock may have shifted.
    */
   boolean needsNewTimes(long journalTimeMillis) {
-    return hasPower()
+    return isHeld
         && journalTimeMillis - sentMillis > MAX_AGE_MILLIS
         && hasPointBetween(journalTimeMillis, journalTimeMillis + RESEND_LEAD_MILLIS);
   }
@@ -92,6 +94,11 @@ final class SentSetpoint {
 
   boolean hasKeptPowerOf(long setpointIndex) {
     return setpointIndex >= powerIndex;
+  }
+
+  /** Returns false for a release, which is a setpoint of 0 W that is not renewed. */
+  boolean isHeld() {
+    return isHeld;
   }
 
   boolean hasPower() {

@@ -32,6 +32,7 @@ final class SetpointBatch {
   private int[] offsets = {};
   private int[][] wattsByPoint = {};
   private int[][] columns = {};
+  private BitSet heldRows = new BitSet();
   private int batteryCount;
   private int attemptCount;
   private boolean hasNewResults;
@@ -55,7 +56,7 @@ final class SetpointBatch {
     }
     columns = feed.columns().stream().map(IntColumn::decode).toArray(int[][]::new);
     offsets = PackedOffsets.decode(feed.offsets());
-
+    heldRows = BitSet.valueOf(feed.heldRows());
     batteryCount = columns[0].length;
     wattsByPoint = new int[times.getPointCount()][];
     Arrays.setAll(wattsByPoint, point -> columns[feed.columnIndexByPoint()[point]]);
@@ -104,6 +105,11 @@ final class SetpointBatch {
     return columns[0][row] != 0 || !isConstant(row);
   }
 
+  /** Returns whether the battery must follow its setpoint. Otherwise it is released. */
+  boolean isHeld(int row) {
+    return hasPower(row) || heldRows.get(row);
+  }
+
   int computeWatts(int row, long journalTimeMillis) {
     var setpoint = new MutableSetpoint();
     copyProfile(row, setpoint);
@@ -117,13 +123,13 @@ final class SetpointBatch {
   }
 
   /**
-   * Records those of {@code idleOffsets} that stay at 0 W, and returns the rows of all other
-   * batteries. Adds the batteries that have power to {@code assignedOffsets}.
+   * Records those of {@code idleOffsets} that stay released, and returns the rows of all other
+   * batteries. Adds the batteries that are held to {@code assignedOffsets}.
    */
   BitSet skipIdleRows(BitSet idleOffsets, BitSet assignedOffsets) {
     var rows = new BitSet(batteryCount);
     for (int row = 0; row < batteryCount; row++) {
-      if (hasPower(row)) {
+      if (isHeld(row)) {
         assignedOffsets.set(offsets[row]);
         rows.set(row);
       } else if (!idleOffsets.get(offsets[row])) {

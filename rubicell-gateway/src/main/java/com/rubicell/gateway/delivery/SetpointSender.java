@@ -122,7 +122,7 @@ final class SetpointSender {
       session.recordAttemptsAsUnconfirmed();
       leases.revokeLeasesBelow(session, Long.MAX_VALUE);
       scheduleSlice();
-    } else if (session.appliedIndex == 0 && session.sent.hasPower()) {
+    } else if (session.appliedIndex == 0 && session.sent.isHeld()) {
       // The previous rating may have stopped it.
       session.servedIndex = 0;
     }
@@ -344,12 +344,13 @@ final class SetpointSender {
     remainingSessionCount--;
     if (session.servedIndex == batch.key.setpointIndex()
         || markIfIdle(session, batch, row)
-        || (!batch.hasPower(row) && !batch.isStop && session.isAwaitingFirstReading(nowMillis))) {
+        || (!batch.isHeld(row) && !batch.isStop && session.isAwaitingFirstReading(nowMillis))) {
       return false;
     }
     boolean isReporting = session.isReporting(nowMillis - clock.getInputLagMillis());
     // The downlink may work although no answer arrives, and a revocation cannot expire.
     if (!batch.hasPower(row)
+        && (!batch.isHeld(row) || session.sent.hasPower())
         && (!isReporting
             || session.link.isSlow()
             || (batch.isStop && !inFlight.hasRoom(session, nowMillis)))) {
@@ -366,14 +367,13 @@ final class SetpointSender {
     }
     boolean isRepeated = session.sent.isRepeatedBy(batch, row);
     // A profile that has fallen to 0 W gets a stop, so that the battery becomes idle.
-    if (batch.hasPower(row) == session.sent.hasPower()
+    if (batch.isHeld(row) == session.sent.isHeld()
         && (isRepeated
             || session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(nowMillis)))) {
       boolean needsSetpoint =
           isRepeated
               ? session.sent.needsNewTimes(clock.getJournalTimeMillis(nowMillis))
-              : session.sent.hasPower()
-                  && !(batch.hasPower(row) && leases.canContinue(session, batch));
+              : session.sent.isHeld() && !leases.canContinue(session, batch);
       if (!session.hasAppliedLastSent()) {
         // Its answer will probably make another setpoint unnecessary.
         if (!needsSetpoint && session.getAttemptCount() > 0) {
@@ -430,7 +430,7 @@ final class SetpointSender {
 
   /** Returns whether the battery is idle and stays so, in which case it needs nothing. */
   private static boolean markIfIdle(BatterySession session, SetpointBatch batch, int row) {
-    if (!session.isIdle() || batch.hasPower(row)) {
+    if (!session.isIdle() || batch.isHeld(row)) {
       return false;
     }
     session.servedIndex = batch.key.setpointIndex();

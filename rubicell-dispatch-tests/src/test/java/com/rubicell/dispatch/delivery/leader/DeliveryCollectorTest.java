@@ -21,7 +21,16 @@ class DeliveryCollectorTest {
     for (int index = 1; index <= deliveryCount; index++) {
       ledger.openDelivery(
           new RegionSetpoints(
-              0, index, 1, 0, new int[] {0, 1_000}, false, 1_000_000, new byte[2], List::of),
+              0,
+              index,
+              1,
+              0,
+              new int[] {0, 1_000},
+              false,
+              1_000_000,
+              new byte[2],
+              new byte[0],
+              List::of),
           0);
     }
     var collector = new DeliveryCollector(host, ledger);

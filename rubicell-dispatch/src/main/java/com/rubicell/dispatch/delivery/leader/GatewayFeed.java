@@ -338,6 +338,18 @@ final class GatewayFeed {
         setpoints.isStop(),
         roster.packedOffsets(),
         columns,
-        setpoints.columnIndexByPoint());
+        setpoints.columnIndexByPoint(),
+        selectBits(setpoints.heldOffsets(), offsets));
+  }
+
+  /** Returns a bitmap of the bits of {@code bitmap} at the ascending {@code offsets}. */
+  private static byte[] selectBits(byte[] bitmap, int[] offsets) {
+    var rows = new BitSet();
+    for (int row = 0; row < offsets.length && offsets[row] / Byte.SIZE < bitmap.length; row++) {
+      if ((bitmap[offsets[row] / Byte.SIZE] >> (offsets[row] % Byte.SIZE) & 1) != 0) {
+        rows.set(row);
+      }
+    }
+    return rows.toByteArray();
   }
 }

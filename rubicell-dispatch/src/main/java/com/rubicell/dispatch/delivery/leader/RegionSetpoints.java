@@ -10,8 +10,9 @@ import java.util.function.Supplier;
  * @param setpointIndex the entry that holds them: the instruction itself or a re-split
  * @param startMillis the journal time of the first point
  * @param pointOffsetsMillis each point's time after the start; the last is the end
- * @param isStop whether every setpoint is 0 W
+ * @param isStop whether every battery is released
  * @param columnIndexByPoint the column that holds each point's watts by battery offset
+ * @param heldOffsets a bitmap of the batteries that follow their setpoint even if it is 0 W
  * @param columns gives the columns, which only a leader needs to unpack. Any thread may call it.
  */
 public record RegionSetpoints(
@@ -23,6 +24,7 @@ public record RegionSetpoints(
     boolean isStop,
     int batteryCount,
     byte[] columnIndexByPoint,
+    byte[] heldOffsets,
     Supplier<List<ColumnSelector>> columns) {
   long getEndMillis() {
     return startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];

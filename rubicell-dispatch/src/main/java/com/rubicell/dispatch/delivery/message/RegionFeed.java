@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.message;
 
+import com.rubicell.protocol.Since;
 import java.util.List;
 
 /**
@@ -9,6 +10,8 @@ import java.util.List;
  * @param columns packed watts in the order of {@code offsets}. Batteries that joined the region
  *     after the split are at the end of {@code offsets} and have no value.
  * @param columnIndexByPoint the element of {@code columns} that each profile point uses
+ * @param heldRows a bitmap, in the order of {@code offsets}, of the batteries that follow their
+ *     setpoint even if it is 0 W
  */
 public record RegionFeed(
     DeliveryKey key,
@@ -18,4 +21,5 @@ public record RegionFeed(
     boolean isStop,
     byte[] offsets,
     List<byte[]> columns,
-    byte[] columnIndexByPoint) {}
+    byte[] columnIndexByPoint,
+    @Since(6) byte[] heldRows) {}

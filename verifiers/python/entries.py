@@ -43,6 +43,7 @@ class EntryType(IntEnum):
     MEASURED_BASELINE = 55
     OFFLINE_BATTERIES = 56
     READING_BATCH = 64
+    HOUSEHOLD_CHANGE = 74
 
 
 REGISTRY_TYPES = {
@@ -53,6 +54,7 @@ REGISTRY_TYPES = {
     EntryType.RULESET,
     EntryType.RULESET_WITHDRAWAL,
     EntryType.RATING_RESTATEMENT,
+    EntryType.HOUSEHOLD_CHANGE,
 }
 """A rating change is a registry entry too, once a version 2 ruleset is journaled."""
 RESTORE_ID_PREFIX = "rubicell-restore-epoch-"

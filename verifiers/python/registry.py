@@ -203,6 +203,11 @@ class Registry:
             case EntryType.RATING_RESTATEMENT:
                 require(self._first_version_2_period is None, "a rating restatement cannot follow a /2 ruleset")
                 self._apply_restatement(reader)
+            case EntryType.HOUSEHOLD_CHANGE:
+                self._read_future_period(reader, entry.header, min_period_count=0)
+                batteries = self._read_batteries(reader)
+                household_ids = reader.read_list(lambda: reader.read_id(allow_empty=True))
+                require_equal("count of household_ids", len(household_ids), len(batteries))
             case entry_type:
                 raise VerificationError(f"type {entry_type} cannot follow genesis in the registry")
         reader.require_end()
@@ -293,11 +298,11 @@ class Registry:
     def _read_batteries(self, reader: RecordReader) -> list[Battery]:
         return reader.read_list(lambda: self.get_battery(reader.read_i32()))
 
-    def _read_future_period(self, reader: RecordReader, header: Header) -> int:
+    def _read_future_period(self, reader: RecordReader, header: Header, min_period_count: int = 1) -> int:
         current_period = header.time_ms // (1000 * self.genesis.period_seconds)
         effective_period = reader.read_i64()
         require(
             self.closed_period is None or effective_period > self.closed_period,
             f"effective_period is {effective_period}, but period {self.closed_period} is already closed",
         )
-        return check_range("effective_period", effective_period, current_period + 1, 2**63 - 1)
+        return check_range("effective_period", effective_period, current_period + min_period_count, 2**63 - 1)

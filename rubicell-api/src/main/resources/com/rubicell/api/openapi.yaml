@@ -859,6 +859,8 @@ components:
         reserve_wh: {type: integer}
         excluded_until: {type: [string, "null"], format: date-time}
         hub_id: {type: string}
+        zone_id: {type: string, description: "The network zone, or an empty string."}
+        household_id: {type: string, description: "The household once every change has taken effect, or an empty string."}
         enrolled_from: {type: string, format: date-time}
         availability: {enum: [available, offline, slow_link, not_delivering, clock_skew, identity_conflict]}
         excluded: {type: boolean}

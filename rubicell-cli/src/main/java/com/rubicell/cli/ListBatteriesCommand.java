@@ -35,7 +35,9 @@ final class ListBatteriesCommand implements Callable<Integer> {
           "availability",
           "excluded",
           "excluded_until",
-          "retired");
+          "retired",
+          "zone_id",
+          "household_id");
 
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();

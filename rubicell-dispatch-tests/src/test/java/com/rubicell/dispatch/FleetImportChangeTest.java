@@ -3,8 +3,10 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
+import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
 import java.util.List;
@@ -43,6 +45,66 @@ final class FleetImportChangeTest {
     fixture.importRows(List.of(createRow("a", 9000, Optional.of(8000))), false);
     assertInstanceOf(
         Rejected.class, fixture.importRows(List.of(createRow("a", 5000, Optional.empty())), true));
+  }
+
+  @Test
+  void assignsZonesAndHouseholdsAndKeepsThemWithoutTheColumns() {
+    List<Row> rows =
+        List.of(
+            createZoneRow("a", "north", "z1", "h1"), createZoneRow("north-0", "north", "z1", ""));
+    assertInstanceOf(Rejected.class, fixture.importRows(rows, false));
+    assertEquals(new Imported(2, 1, 1, 0), fixture.importRows(rows, true));
+    assertEquals(new Imported(2, 0, 0, 0), fixture.importRows(rows, false));
+    assertEquals(
+        new Imported(1, 0, 1, 0),
+        fixture.importRows(List.of(createRow("a", 9000, Optional.empty())), true));
+    assertEquals(List.of("z1/h1", "z1/"), listZonesAndHouseholds());
+    assertEquals(
+        new Imported(2, 0, 2, 0),
+        fixture.importRows(
+            List.of(
+                createZoneRow("a", "north", "", "h2"),
+                createZoneRow("north-0", "north", "z2", "h3")),
+            true));
+    fixture.getReplicas().forEach(fixture::restartReplica);
+    assertEquals(List.of("/h2", "z2/h3"), listZonesAndHouseholds());
+  }
+
+  @Test
+  void keepsAZoneWithinOneRegion() {
+    fixture.importRows(List.of(createZoneRow("a", "north", "z1", "")), false);
+    for (Row row :
+        List.of(
+            createZoneRow("b", "south", "z1", ""),
+            createZoneRow("b", "north", "Z1", ""),
+            new Row("a", "south", DispatchFixture.RATING))) {
+      assertInstanceOf(Rejected.class, fixture.importRows(List.of(row), true), row::toString);
+    }
+    assertEquals(
+        new Imported(1, 0, 1, 1),
+        fixture.importRows(List.of(createZoneRow("a", "south", "z2", "")), true));
+  }
+
+  private List<String> listZonesAndHouseholds() {
+    return fixture
+        .runQuery(
+            new DispatchRequest.FindBatteries(List.of("a", "north-0")),
+            DispatchReply.Batteries.class)
+        .batteries()
+        .stream()
+        .map(battery -> battery.zoneId() + "/" + battery.householdId())
+        .toList();
+  }
+
+  private static Row createZoneRow(
+      String batteryId, String regionId, String zoneId, String householdId) {
+    return new Row(
+        batteryId,
+        regionId,
+        DispatchFixture.RATING,
+        Optional.empty(),
+        Optional.of(zoneId),
+        Optional.of(householdId));
   }
 
   private static Row createRow(

@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.StagedImport;
+import com.rubicell.dispatch.fleet.ZoneValidator;
 import com.rubicell.dispatch.request.DispatchReply.BatteryError;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.model.dispatch.ArchiveProgress;
@@ -57,6 +58,7 @@ public final class EntryValidator {
     Map<String, String> regionSpellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     regionIds.forEach(regionId -> regionSpellings.put(regionId, regionId));
     List<BatteryError> errors = new ArrayList<>();
+    var zoneValidator = new ZoneValidator(fleet);
     for (FleetImportPart.Row row : part.rows()) {
       regionIds.add(row.regionId());
       String spelling = regionSpellings.getOrDefault(row.regionId(), row.regionId());
@@ -73,6 +75,7 @@ public final class EntryValidator {
       Optional<String> error =
           batteryIds.add(row.batteryId())
               ? StagedImport.findRowError(fleet, row, part.allowChanges())
+                  .or(() -> zoneValidator.findRowError(row))
               : Optional.of("the battery has more than one row");
       error.ifPresent(detail -> errors.add(new BatteryError(row.batteryId(), detail)));
     }

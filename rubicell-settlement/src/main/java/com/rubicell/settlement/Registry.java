@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RulesetEntry;
@@ -23,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -48,7 +50,8 @@ public final class Registry {
           DispatchEntryType.RATING_CHANGE.getNumber(),
           DispatchEntryType.RULESET.getNumber(),
           DispatchEntryType.RULESET_WITHDRAWAL.getNumber(),
-          DispatchEntryType.RATING_RESTATEMENT.getNumber());
+          DispatchEntryType.RATING_RESTATEMENT.getNumber(),
+          DispatchEntryType.HOUSEHOLD_CHANGE.getNumber());
 
   private final List<String> regionIds = new ArrayList<>();
   private final LongArrayList regionCreationMillis = new LongArrayList();
@@ -58,6 +61,7 @@ public final class Registry {
   private final LongArrayList enrolledFromSeconds = new LongArrayList();
   private final NavigableMap<Long, List<BatteryMove>> movesByPeriod = new TreeMap<>();
   private final List<BatteryRetirement> retirements = new ArrayList<>();
+  private final List<HouseholdChange> householdChanges = new ArrayList<>();
   private final RatingHistory ratings = new RatingHistory();
   private RulesetTimeline rulesets = new RulesetTimeline();
   private final NavigableMap<Long, DispatchEntry> rulesetEntryByIndex = new TreeMap<>();
@@ -86,6 +90,7 @@ public final class Registry {
     movesByPeriod.forEach(
         (period, moves) -> copy.movesByPeriod.put(period, new ArrayList<>(moves)));
     copy.retirements.addAll(retirements);
+    copy.householdChanges.addAll(householdChanges);
     copy.ratings.addAll(ratings);
     copy.rulesets = rulesets.copy();
     copy.rulesetEntryByIndex.putAll(rulesetEntryByIndex);
@@ -110,6 +115,12 @@ public final class Registry {
       case BatteryRetirement retirement -> {
         checkFleetChange(header, retirement.effectivePeriod(), retirement.batteryIndexes());
         retirements.add(retirement);
+      }
+      case HouseholdChange change -> {
+        Fields.requireRange(
+            "effectivePeriod", change.effectivePeriod(), computePeriod(header), Long.MAX_VALUE);
+        checkBatteryIndexes(change.batteryIndexes());
+        householdChanges.add(change);
       }
       case RulesetEntry entry -> applyRuleset(header, entry);
       case RulesetWithdrawal withdrawal -> {
@@ -213,6 +224,19 @@ public final class Registry {
         sortBatteries());
   }
 
+  /** Returns the household of each battery in {@code period}, or an empty string, by index. */
+  public List<String> listHouseholdIds(long period) {
+    var householdIds = new ArrayList<>(Collections.nCopies(batteryIds.size(), ""));
+    for (HouseholdChange change : householdChanges) {
+      for (int i = 0;
+          change.effectivePeriod() <= period && i < change.batteryIndexes().length;
+          i++) {
+        householdIds.set(change.batteryIndexes()[i], change.householdIds().get(i));
+      }
+    }
+    return householdIds;
+  }
+
   private int[] assignPartitionKeys(int[] regionIndexes) {
     var keyByRegionAndShard = new Long2IntOpenHashMap();
     int[] keys = new int[regionIndexes.length];
@@ -278,14 +302,21 @@ public final class Registry {
 
   private void checkFleetChange(EntryHeader header, long effectivePeriod, int[] batteryIndexes) {
     checkFuturePeriod(header, effectivePeriod);
+    checkBatteryIndexes(batteryIndexes);
+  }
+
+  private long computePeriod(EntryHeader header) {
+    return header.timeMillis() / PeriodInterval.MILLIS_PER_SECOND / getGenesis().periodSeconds();
+  }
+
+  private void checkBatteryIndexes(int[] batteryIndexes) {
     for (int batteryIndex : batteryIndexes) {
       Fields.requireRange("batteryIndex", batteryIndex, 0, batteryIds.size() - 1L);
     }
   }
 
   private void checkFuturePeriod(EntryHeader header, long effectivePeriod) {
-    long entryPeriod =
-        header.timeMillis() / PeriodInterval.MILLIS_PER_SECOND / getGenesis().periodSeconds();
+    long entryPeriod = computePeriod(header);
     if (effectivePeriod <= entryPeriod) {
       throw new IllegalArgumentException(
           "effectivePeriod must be after the entry's period "
@@ -304,6 +335,7 @@ public final class Registry {
         switch (payload) {
           case BatteryMove move -> move.effectivePeriod();
           case BatteryRetirement retirement -> retirement.effectivePeriod();
+          case HouseholdChange change -> change.effectivePeriod();
           case RulesetEntry ruleset -> ruleset.effectivePeriod();
           case RulesetWithdrawal withdrawal -> withdrawal.effectivePeriod();
           default -> Long.MAX_VALUE;

@@ -268,7 +268,7 @@ class StatementPublicationTest {
         TestCluster.runCommand(
                 cluster, "fleet", "list", "--where=region_id=north", "--where=battery_id=second")
             .requireSuccess();
-    assertTrue(csv.matches("battery_id,.*\nsecond,north,5000,5000,13500,.*,false,,false\n"), csv);
+    assertTrue(csv.matches("battery_id,.*\nsecond,north,5000,5000,13500,.*,false,,false,,\n"), csv);
     assertEquals(
         2, TestCluster.runCommand(cluster, "fleet", "list", "--where=region=north").exitStatus());
   }

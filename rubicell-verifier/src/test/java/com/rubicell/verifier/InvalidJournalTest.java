@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -187,10 +188,18 @@ class InvalidJournalTest {
     assertRejected("period 911698 cannot be settled", "amount_pence is");
   }
 
+  @Test
+  void rejectsAHouseholdOfAnUnknownBattery() {
+    journals.appendEntry(new HouseholdChange(CALLER, PERIOD, new int[] {0}, List.of("h1")));
+    journals.appendEntry(new HouseholdChange(CALLER, PERIOD, new int[] {7}, List.of("")));
+    assertRejected("batteryIndex must be from 0 to 0, but was 7", "battery index is 7");
+  }
+
   static List<DispatchEntry> listChanges() {
     return List.of(
         new RulesetEntry(CALLER, PERIOD, Ruleset.createDefault(1, 1800).toCanonicalJson()),
         new BatteryMove(CALLER, PERIOD, List.of("south"), new int[] {0}, new int[] {1}),
+        new HouseholdChange(CALLER, PERIOD, new int[] {0}, List.of("h1")),
         new BatteryRetirement(CALLER, PERIOD, new int[] {0}));
   }
 

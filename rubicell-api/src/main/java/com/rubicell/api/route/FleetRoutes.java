@@ -241,7 +241,9 @@ public final class FleetRoutes {
             row.maxDischargeWatts(),
             row.capacityWattHours(),
             row.hubId().orElse("")),
-        row.reserveWattHours());
+        row.reserveWattHours(),
+        row.zoneId(),
+        row.householdId());
   }
 
   private void handleBattery(ApiRequest request) {
@@ -289,6 +291,8 @@ public final class FleetRoutes {
         .put("capacity_wh", rating.capacityWattHours())
         .put("reserve_wh", battery.reserveWattHours())
         .put("hub_id", rating.hubId())
+        .put("zone_id", battery.zoneId())
+        .put("household_id", battery.householdId())
         .put("enrolled_from", OutcomeFormatter.formatTime(1000 * battery.enrolledFromSecond()))
         .put("availability", RegionAvailability.getLabel(battery.availability()))
         .put("excluded", battery.excluded())

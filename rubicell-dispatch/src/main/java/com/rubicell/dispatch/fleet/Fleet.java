@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 public final class Fleet {
   private final BatteryTable batteries;
   private final ExclusionTimers exclusionTimers;
+  private final ZoneTable zones;
+  private final HouseholdTable households;
 
   /** The exclusion of each id whose enrolment a restore has lost. */
   private final Map<String, ExclusionById> pendingExclusionById = new TreeMap<>();
@@ -60,7 +62,9 @@ public final class Fleet {
       @Since(2) int[] reserveWattHours,
       @Since(2) List<ExclusionExpiry> exclusionExpiries,
       @Since(3) List<ExclusionById> pendingExclusions,
-      @Since(3) boolean isBatching) {
+      @Since(3) boolean isBatching,
+      @Since(6) ZoneTable.Snapshot zones,
+      @Since(6) List<String> householdPages) {
     public static final Snapshot EMPTY =
         new Snapshot(
             List.of(),
@@ -71,7 +75,9 @@ public final class Fleet {
             new int[0],
             List.of(),
             List.of(),
-            false);
+            false,
+            ZoneTable.Snapshot.EMPTY,
+            List.of());
   }
 
   public Fleet(Snapshot snapshot) {
@@ -88,6 +94,8 @@ public final class Fleet {
               recordOffset(battery, indexes.nextInt());
             });
     isBatching = snapshot.isBatching();
+    zones = new ZoneTable(snapshot.zones());
+    households = new HouseholdTable(snapshot.householdPages());
     exclusionTimers = new ExclusionTimers(snapshot.exclusionExpiries());
     for (int index = 0; index < snapshot.reserveWattHours().length; index++) {
       if (snapshot.reserveWattHours()[index] != 0) {
@@ -113,7 +121,9 @@ public final class Fleet {
         reserveWattHours.clone(),
         exclusionTimers.captureSnapshot(),
         List.copyOf(pendingExclusionById.values()),
-        isBatching);
+        isBatching,
+        zones.captureSnapshot(),
+        households.captureSnapshot());
   }
 
   public void applyPowerLimits(List<RegionAvailability> changes) {
@@ -125,7 +135,10 @@ public final class Fleet {
   }
 
   public long computeSnapshotBytes() {
-    return batteries.computeSnapshotBytes() + (long) Integer.BYTES * reserveWattHours.length;
+    return batteries.computeSnapshotBytes()
+        + (long) Integer.BYTES * reserveWattHours.length
+        + zones.computeSnapshotBytes()
+        + households.computeSnapshotBytes();
   }
 
   public Battery getBattery(int batteryIndex) {
@@ -208,6 +221,14 @@ public final class Fleet {
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       setReserve(change.batteryIndexes()[i], change.reserveWattHours()[i]);
     }
+  }
+
+  public ZoneTable getZones() {
+    return zones;
+  }
+
+  public HouseholdTable getHouseholds() {
+    return households;
   }
 
   public ExclusionTimers getExclusionTimers() {

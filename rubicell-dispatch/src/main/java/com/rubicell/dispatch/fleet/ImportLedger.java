@@ -3,8 +3,6 @@ package com.rubicell.dispatch.fleet;
 import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.model.dispatch.RatingChange;
-import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.protocol.Since;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * The committed state of fleet imports: the parts of the current one, and the results of recent
@@ -29,18 +28,21 @@ public final class ImportLedger {
   private final Set<String> stagedRegionIds = new TreeSet<>();
   private Imported progress;
 
-  /**
-   * Of this import's latest {@link RatingChange}, which precedes its part's {@link ReserveChange}.
-   */
+  /** The last that this import counted as changed, including all of the present part. */
   private int[] changedBatteryIndexes;
 
   record Result(long importId, Imported counts) {}
 
   /** A part stays encoded, so that neither the garbage collector nor a snapshot visits its rows. */
-  record StagedPart(long importId, int partCount, byte[] payload, @Since(2) boolean hasReserves) {
+  record StagedPart(
+      long importId,
+      int partCount,
+      byte[] payload,
+      @Since(2) boolean hasReserves,
+      @Since(6) boolean hasZones) {
     FleetImportPart decode() {
       return hasReserves
-          ? RecordCodec.of(FleetImportPart.class).decode(payload)
+          ? RecordCodec.of(FleetImportPart.class, hasZones ? 6 : 5).decode(payload)
           : RecordCodec.of(Version1FleetImportPart.class).decode(payload).convertPart();
     }
   }
@@ -103,7 +105,13 @@ public final class ImportLedger {
       parts.clear();
       progress = Snapshot.EMPTY.progress();
     }
-    parts.add(new StagedPart(part.importId(), part.partCount(), payload, /* hasReserves= */ true));
+    parts.add(
+        new StagedPart(
+            part.importId(),
+            part.partCount(),
+            payload,
+            /* hasReserves= */ true,
+            /* hasZones= */ true));
     part.rows().forEach(row -> stagedRegionIds.add(row.regionId()));
     addProgress(part.rows().size(), 0, 0, 0);
   }
@@ -121,20 +129,19 @@ public final class ImportLedger {
             progress.movedCount() + movedCount);
   }
 
-  public void countRatingChange(RatingChange change) {
-    changedBatteryIndexes = change.batteryIndexes();
-    addProgress(0, 0, changedBatteryIndexes.length, 0);
-  }
-
   /** Counts the batteries that this import has neither enrolled nor already counted as changed. */
-  public void countReserveChange(ReserveChange change, int batteryCount) {
+  public void countChanges(int[] batteryIndexes, int batteryCount) {
     int firstNewIndex = batteryCount - progress.enrolledCount();
     var countedIndexes = new IntOpenHashSet(changedBatteryIndexes);
-    long count =
-        Arrays.stream(change.batteryIndexes())
+    int[] newIndexes =
+        Arrays.stream(batteryIndexes)
             .filter(index -> index < firstNewIndex && !countedIndexes.contains(index))
-            .count();
-    addProgress(0, 0, (int) count, 0);
+            .toArray();
+    addProgress(0, 0, newIndexes.length, 0);
+    changedBatteryIndexes =
+        IntStream.concat(Arrays.stream(newIndexes), Arrays.stream(changedBatteryIndexes))
+            .limit(FleetImportPart.MAX_ROW_COUNT)
+            .toArray();
   }
 
   public void applyEnd(FleetImportEnd end) {

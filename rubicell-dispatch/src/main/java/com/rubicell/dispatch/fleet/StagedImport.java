@@ -8,14 +8,17 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.ReserveChange;
+import com.rubicell.model.dispatch.ZoneChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The leader's progress in turning a fully staged import into fleet entries. Each step compares
@@ -56,7 +59,13 @@ public final class StagedImport {
             row.rating().maxDischargeWatts(),
             row.rating().capacityWattHours(),
             fleet.getBattery(index).rating().hubId());
-    return new Row(row.batteryId(), row.regionId(), rating, row.reserveWattHours());
+    return new Row(
+        row.batteryId(),
+        row.regionId(),
+        rating,
+        row.reserveWattHours(),
+        row.zoneId(),
+        row.householdId());
   }
 
   /** Returns the reason why a row cannot be imported, if there is one. */
@@ -95,7 +104,11 @@ public final class StagedImport {
             + rating.capacityWattHours()
             + ", reserve_wh "
             + fleet.getReserveWattHours(index)
-            + " and hub_id '"
+            + ", zone_id '"
+            + fleet.getZones().getZoneId(index)
+            + "', household_id '"
+            + fleet.getHouseholds().getHouseholdId(index)
+            + "' and hub_id '"
             + rating.hubId()
             + "', and this import allows no changes");
   }
@@ -103,7 +116,9 @@ public final class StagedImport {
   private static boolean matchesBattery(Fleet fleet, int index, int regionIndex, Row row) {
     return fleet.getRegion(regionIndex).getRegionId().equals(row.regionId())
         && fleet.getBattery(index).rating().equals(row.rating())
-        && !changesReserve(fleet, index, row);
+        && !changesReserve(fleet, index, row)
+        && !changesZone(fleet, index, row)
+        && !changesHousehold(fleet, index, row);
   }
 
   /**
@@ -120,6 +135,8 @@ public final class StagedImport {
     List<Row> changedRows = new ArrayList<>();
     List<Row> movedRows = new ArrayList<>();
     List<Row> reserveRows = new ArrayList<>();
+    List<Row> zoneRows = new ArrayList<>();
+    List<Row> householdRows = new ArrayList<>();
     for (Row row : part.rows()) {
       int index = fleet.findBatteryIndex(row.batteryId());
       if (index < 0) {
@@ -133,16 +150,18 @@ public final class StagedImport {
       } else if (fleet.getBattery(index).plannedRegionIndex()
           != fleet.findRegionIndex(row.regionId())) {
         movedRows.add(row);
+      } else if (changesZone(fleet, index, row)) {
+        zoneRows.add(row);
+      } else if (changesHousehold(fleet, index, row)) {
+        householdRows.add(row);
       }
     }
     if (!newRows.isEmpty()) {
-      partIndex +=
-          changedRows.isEmpty()
-                  && movedRows.isEmpty()
-                  && reserveRows.isEmpty()
-                  && newRows.stream().allMatch(row -> row.reserveWattHours().orElse(0) == 0)
-              ? 1
-              : 0;
+      if (Stream.of(changedRows, movedRows, reserveRows, zoneRows, householdRows)
+              .allMatch(List::isEmpty)
+          && newRows.stream().allMatch(StagedImport::needsOnlyEnrolment)) {
+        partIndex++;
+      }
       return Optional.of(createEnrolment(state, part, newRows, timeMillis));
     }
     if (!changedRows.isEmpty()) {
@@ -172,8 +191,60 @@ public final class StagedImport {
               findBatteryIndexes(fleet, movedRows),
               regionIndexes));
     }
+    if (!zoneRows.isEmpty()) {
+      return Optional.of(
+          new ZoneChange(
+              part.caller(),
+              findBatteryIndexes(fleet, zoneRows),
+              zoneRows.stream().map(row -> row.zoneId().orElseThrow()).toList()));
+    }
+    if (!householdRows.isEmpty()) {
+      return Optional.of(
+          createHouseholdChange(fleet, part, householdRows, state.getPeriod(timeMillis)));
+    }
     partIndex++;
     return Optional.empty();
+  }
+
+  private static boolean needsOnlyEnrolment(Row row) {
+    return row.reserveWattHours().orElse(0) == 0
+        && row.zoneId().orElse("").isEmpty()
+        && row.householdId().orElse("").isEmpty();
+  }
+
+  /**
+   * A battery without a household gets one from the present period. Any other change waits for the
+   * next period, and for a later entry if {@code rows} has both kinds.
+   */
+  private static HouseholdChange createHouseholdChange(
+      Fleet fleet, FleetImportPart part, List<Row> rows, long period) {
+    List<Row> unownedRows =
+        rows.stream()
+            .filter(
+                row ->
+                    fleet
+                        .getHouseholds()
+                        .getHouseholdId(fleet.findBatteryIndex(row.batteryId()))
+                        .isEmpty())
+            .toList();
+    List<Row> changedRows = unownedRows.isEmpty() ? rows : unownedRows;
+    return new HouseholdChange(
+        part.caller(),
+        unownedRows.isEmpty() ? period + 1 : period,
+        findBatteryIndexes(fleet, changedRows),
+        changedRows.stream().map(row -> row.householdId().orElseThrow()).toList());
+  }
+
+  private static boolean changesZone(Fleet fleet, int batteryIndex, Row row) {
+    return row.zoneId()
+        .filter(id -> !id.equals(fleet.getZones().getZoneId(batteryIndex)))
+        .isPresent();
+  }
+
+  private static boolean changesHousehold(Fleet fleet, int batteryIndex, Row row) {
+    return row.householdId()
+        .filter(id -> !id.equals(fleet.getHouseholds().getHouseholdId(batteryIndex)))
+        .isPresent();
   }
 
   /**

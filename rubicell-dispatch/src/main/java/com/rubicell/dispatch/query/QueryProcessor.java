@@ -456,6 +456,8 @@ public final class QueryProcessor {
         state.getFleet().getExclusionTimers().findEndMillis(batteryIndex),
         Optional.of(battery.plannedRegionIndex())
             .filter(index -> index != battery.regionIndex() && index != Battery.NO_REGION)
-            .map(index -> state.getFleet().getRegion(index).getRegionId()));
+            .map(index -> state.getFleet().getRegion(index).getRegionId()),
+        state.getFleet().getZones().getZoneId(batteryIndex),
+        state.getFleet().getHouseholds().getHouseholdId(batteryIndex));
   }
 }

@@ -209,7 +209,9 @@ public sealed interface DispatchReply
       boolean retired,
       int reserveWattHours,
       Optional<Long> excludedUntilMillis,
-      @Since(3) Optional<String> nextRegionId) {}
+      @Since(3) Optional<String> nextRegionId,
+      @Since(6) String zoneId,
+      @Since(6) String householdId) {}
 
   /** Every ruleset that was not withdrawn, in journal order. */
   record Rulesets(List<RulesetEntry> rulesets, long currentPeriod) implements DispatchReply {}

@@ -32,6 +32,11 @@ public final class CsvRow {
     this.record = record;
   }
 
+  /** Returns whether the header names {@code column}. */
+  public boolean hasColumn(String column) {
+    return table.findColumns(column).length > 0;
+  }
+
   /** Returns whether {@code column} exists and is not blank in this row. */
   public boolean hasValue(String column) {
     return !getText(column).isEmpty();

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * The fleet file format. {@code initial_soc_wh} (default: half the capacity), {@code link_rtt_ms}
- * (default: 0), {@code hub_id} and {@code reserve_wh} are optional.
+ * (default: 0), {@code hub_id}, {@code reserve_wh}, {@code zone_id} and {@code household_id} are
+ * optional.
  */
 public final class FleetCsv {
   private static final List<String> COLUMNS =
@@ -28,10 +29,13 @@ public final class FleetCsv {
           "initial_soc_wh",
           "link_rtt_ms",
           "hub_id",
-          "reserve_wh");
+          "reserve_wh",
+          "zone_id",
+          "household_id");
   public static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 5);
   private static final List<String> SIMULATOR_COLUMNS = List.of("initial_soc_wh", "link_rtt_ms");
   private static final int MAX_ROUND_TRIP_MILLIS = 60_000;
+  private static final int MAX_ZONE_COUNT = 100_000;
 
   /** No grid inverter is this small, and household and depot limits in kilowatts are below it. */
   private static final int MIN_RATED_WATTS = 100;
@@ -41,6 +45,9 @@ public final class FleetCsv {
 
   private final Set<String> batteryIds = new HashSet<>();
   private final Map<String, String> regionIdsByLowerCase = new HashMap<>();
+  private final Map<String, Zone> zoneByLowerCaseId = new HashMap<>();
+
+  private record Zone(String zoneId, String regionId) {}
 
   private FleetCsv() {}
 
@@ -99,7 +106,7 @@ public final class FleetCsv {
             + " W");
   }
 
-  /** Writes {@code rows} in normalized form, with all columns but an unused {@code reserve_wh}. */
+  /** Writes {@code rows} in normalized form, without the unused columns after {@code hub_id}. */
   public static void write(List<FleetRow> rows, Appendable output) {
     write(rows, /* hasHubColumn= */ true, output);
   }
@@ -113,6 +120,12 @@ public final class FleetCsv {
     if (rows.stream().allMatch(row -> row.reserveWattHours().isEmpty())) {
       columns.remove("reserve_wh");
     }
+    if (rows.stream().allMatch(row -> row.zoneId().isEmpty())) {
+      columns.remove("zone_id");
+    }
+    if (rows.stream().allMatch(row -> row.householdId().isEmpty())) {
+      columns.remove("household_id");
+    }
     CsvWriter writer = new CsvWriter(output, columns);
     for (FleetRow row : rows) {
       Object[] values = {
@@ -124,7 +137,9 @@ public final class FleetCsv {
         row.initialChargeWattHours(),
         row.linkRoundTripMillis(),
         row.hubId().orElse(""),
-        row.reserveWattHours().map(String::valueOf).orElse("")
+        row.reserveWattHours().map(String::valueOf).orElse(""),
+        row.zoneId().orElse(""),
+        row.householdId().orElse("")
       };
       writer.writeRow(columns.stream().map(column -> values[COLUMNS.indexOf(column)]).toArray());
     }
@@ -162,6 +177,38 @@ public final class FleetCsv {
         row.hasValue("hub_id") ? Optional.of(row.getIdentifier("hub_id")) : Optional.empty(),
         row.hasValue("reserve_wh")
             ? Optional.of(row.getInt("reserve_wh", 0, capacity))
-            : Optional.empty());
+            : Optional.empty(),
+        parseOptionalId(row, "zone_id").map(id -> id.isEmpty() ? id : addZone(row, id, regionId)),
+        parseOptionalId(row, "household_id"));
+  }
+
+  private static Optional<String> parseOptionalId(CsvRow row, String column) {
+    return row.hasColumn(column)
+        ? Optional.of(row.hasValue(column) ? row.getIdentifier(column) : "")
+        : Optional.empty();
+  }
+
+  /** Returns the instance of {@code zoneId} that all rows of the zone share. */
+  private String addZone(CsvRow row, String zoneId, String regionId) {
+    Zone zone =
+        zoneByLowerCaseId.computeIfAbsent(
+            zoneId.toLowerCase(Locale.ROOT),
+            _ -> {
+              if (zoneByLowerCaseId.size() == MAX_ZONE_COUNT) {
+                throw row.createError(
+                    "zone_id", "must be one of at most " + MAX_ZONE_COUNT + " zones");
+              }
+              return new Zone(zoneId, regionId);
+            });
+    if (!zone.zoneId().equals(zoneId)) {
+      throw row.createError(
+          "zone_id", "must have the same letter case as \"" + zone.zoneId() + "\" above");
+    }
+    if (!zone.regionId().equals(regionId)) {
+      throw row.createError(
+          "region_id",
+          "must be \"" + zone.regionId() + "\", the region of zone " + zoneId + " above");
+    }
+    return zone.zoneId();
   }
 }

@@ -13,9 +13,7 @@ public record BatteryRating(
     Fields.requireRange("max_charge_w", maxChargeWatts, 0, MAX_VALUE);
     Fields.requireRange("max_discharge_w", maxDischargeWatts, 0, MAX_VALUE);
     Fields.requireRange("capacity_wh", capacityWattHours, 1, MAX_VALUE);
-    if (!hubId.isEmpty()) {
-      Fields.requireIdentifier("hub_id", hubId);
-    }
+    Fields.requireIdentifierOrEmpty("hub_id", hubId);
   }
 
   /** Returns the rating of the part of the battery above its reserve, which is at least 1 Wh. */

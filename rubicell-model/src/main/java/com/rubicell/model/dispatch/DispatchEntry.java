@@ -65,7 +65,9 @@ public sealed interface DispatchEntry
         MeasuredBaseline,
         OfflineBatteries,
         CarriedLadders,
-        MarketImportRecord {
+        MarketImportRecord,
+        ZoneChange,
+        HouseholdChange {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

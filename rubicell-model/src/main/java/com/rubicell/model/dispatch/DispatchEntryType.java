@@ -55,10 +55,13 @@ public enum DispatchEntryType {
   POWER_LIMITS(57, PowerLimitEntry.class),
   SPARSE_DELIVERY(58, SparseDeliveryEntry.class),
   TRIMMED_RESPLIT(59, TrimmedResplit.class, 5),
-  FLEET_IMPORT_PART_WITH_RESERVES(60, FleetImportPart.class),
+  FLEET_IMPORT_PART_WITH_RESERVES(60, FleetImportPart.class, 5),
   RESERVE_CHANGE(61, ReserveChange.class),
   EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
   SEAL_DELAY(71, SealDelay.class),
+  FLEET_IMPORT_PART_WITH_ZONES(72, FleetImportPart.class),
+  ZONE_CHANGE(73, ZoneChange.class),
+  HOUSEHOLD_CHANGE(74, HouseholdChange.class),
   IDENTITY_REVOCATION(80, IdentityRevocation.class),
   FLEET_CHANGE_BATCHING(46, FleetChangeBatching.class),
   EXCLUSION_BY_ID(63, ExclusionById.class),
@@ -131,7 +134,7 @@ public enum DispatchEntryType {
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
       case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
       case MEASURED_BASELINE -> BASELINE;
-      case FLEET_IMPORT_PART_WITH_RESERVES -> FLEET_IMPORT_PART;
+      case FLEET_IMPORT_PART_WITH_RESERVES, FLEET_IMPORT_PART_WITH_ZONES -> FLEET_IMPORT_PART;
       default -> this;
     };
   }

@@ -45,6 +45,12 @@ public final class Fields {
     }
   }
 
+  public static void requireIdentifierOrEmpty(String fieldName, String value) {
+    if (!value.isEmpty()) {
+      requireIdentifier(fieldName, value);
+    }
+  }
+
   /** Shortens a value for use in an error message. */
   public static String abbreviateText(String text) {
     return text.length() <= 80 ? text : text.substring(0, 80) + "...";

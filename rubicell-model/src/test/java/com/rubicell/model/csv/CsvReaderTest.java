@@ -178,6 +178,20 @@ final class CsvReaderTest {
     assertEquals(fleet, parseFleet(fleetOutput.toString()));
   }
 
+  @Test
+  void readsZonesAndHouseholdsAndRefusesAZoneInTwoRegions() {
+    String text = HEADER.strip() + ",Zone ID,Household ID\na,north,500,500,900,z1,\n";
+    List<FleetRow> fleet = parseFleet(text);
+    assertEquals(Optional.of("z1"), fleet.getFirst().zoneId());
+    assertEquals(Optional.of(""), fleet.getFirst().householdId());
+    var output = new StringBuilder();
+    FleetCsv.write(fleet, output);
+    assertEquals(fleet, parseFleet(output.toString()));
+    assertError(
+        () -> parseFleet(text + "b,south,500,500,900,z1,h\n"), "line 3", "zone z1", "south");
+    assertError(() -> parseFleet(text + "b,north,500,500,900,Z1,h\n"), "line 3", "letter case");
+  }
+
   private static List<FleetRow> parseFleet(String text) {
     return FleetCsv.parse("fleet.csv", text.getBytes(UTF_8));
   }

@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.OfflineBatteries;
@@ -25,6 +26,7 @@ import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.settlement.RulesetTimeline;
 import java.util.Arrays;
@@ -73,6 +75,8 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case BatteryRetirement retirement -> hasBatteries(retirement.batteryIndexes());
       case RatingChange change -> hasBatteries(change.batteryIndexes());
       case ReserveChange change -> hasBatteries(change.batteryIndexes());
+      case ZoneChange change -> hasBatteries(change.batteryIndexes());
+      case HouseholdChange change -> hasBatteries(change.batteryIndexes());
       case RatingRestatement restatement ->
           restatement.firstBatteryIndex() + restatement.maxChargeWatts().length
               <= state.getBatteryCount();

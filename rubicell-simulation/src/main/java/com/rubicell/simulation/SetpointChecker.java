@@ -280,10 +280,33 @@ final class SetpointChecker {
     }
   }
 
-  private static void checkTerms(long entryIndex, RegionSplit split) {
-    Optional<String> violation = split.findViolation();
-    Check.F1_SETPOINT.require(
-        violation.isEmpty(), () -> "in entry " + entryIndex + ", " + violation.orElseThrow());
+  /** Checks rules 12 to 14 of docs/spec/entries.md without the product's own validation. */
+  static void checkTerms(long entryIndex, RegionSplit split) {
+    for (int point = 0; point < split.levelWatts().length; point++) {
+      int[] setpoints = split.decodeSetpoints(point);
+      long setpointWatts = IntStream.of(setpoints).asLongStream().sum();
+      long releasedWatts = split.releasedWatts().length == 0 ? 0 : split.releasedWatts()[point];
+      long trimWatts = split.trimWatts().length == 0 ? 0 : split.trimWatts()[point];
+      long requiredWatts = split.levelWatts()[point] - releasedWatts;
+      String description =
+          "in entry %d at point %d, level_w=%d, released_w=%d and trim_w=%d for the setpoints %s"
+              .formatted(
+                  entryIndex,
+                  point,
+                  split.levelWatts()[point],
+                  releasedWatts,
+                  trimWatts,
+                  Arrays.toString(setpoints));
+      Check.F1_SETPOINT.require(
+          setpointWatts - trimWatts == requiredWatts, () -> "wrong sum " + description);
+      Check.F1_SETPOINT.require(
+          Math.abs(trimWatts)
+              <= 700 * (Math.abs(requiredWatts) / 1000) + 10_000 + 250L * setpoints.length,
+          () -> "trim beyond its bound " + description);
+      Check.F1_SETPOINT.require(
+          BitSet.valueOf(split.heldOffsets()).length() <= setpoints.length,
+          () -> "held offset without a setpoint " + description);
+    }
   }
 
   private void checkUnsentOutcomes(SparseDeliveryEntry.Region region) {

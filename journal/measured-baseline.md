@@ -12,10 +12,33 @@ A baseline of 0 W by omission pays for the homes' own use. Most clusters import 
 | Refuse the instruction | A feasible instruction must not be refused |
 | **The leader journals the gateways' telemetry** | One small entry before a region's first instruction of a period. An auditor must check it |
 
-The leader samples each region once a second while it has had no setpoints for 45 s, the longest dead time that dispatch allows for, and averages 10 samples. It leaves out samples with under 98% of the batteries, as when a fleet connects.
+The leader samples each region once a second while it has had no setpoints for 45 s, the longest dead time that dispatch allows for, and averages [the last samples](#coarse-meters). It leaves out samples with under 98% of the batteries, as when a fleet connects.
 A region that is instructed without a pause keeps its last measurement, which is replicated state. Idle regions' measurements are also journaled once a period, because a new leader can decide an instruction before any gateway has reported.
 
 If no entry gives a second a baseline, as after a restore with gaps, settlement pays nothing for it, and says so.
+
+## Coarse meters
+
+The first version averaged 10 samples. A meter shows its energy to within one step, so the error of a mean over `T` seconds is about `0.4 x step x sqrt(n) / T` for `n` batteries.
+The table is from `MeasuredBaselineTest`, with six homes of 400 W whose meters step together, which is the worst case.
+
+| Window | Meters of 1 Wh | Meters of 10 Wh |
+|---|---|---|
+| 10 s | 2,160 W for 2,400 W; 35% too high was seen on a cluster | 0 W |
+| **`2000 / sqrt(n)` seconds, from 10 to 300** | Within 1% | Within 20%, which is one step in 300 s |
+
+Five minutes for every region was rejected, because a verifier reads the window twice: a sixth of a period. Choosing the window by the samples' variance was rejected too: ten samples of 0 W from coarse meters look exact.
+A pause of 50 s between instructions gives only five samples, so it replaces a longer measurement only once that is half an hour old.
+
+## Two limits
+
+**A window can lose one step of each meter.** Take a battery with a meter of 10 Wh that is instructed to export 3 kW for the last 5 s of a window, and does so from an empty register. Take another whose register holds 15 kJ,
+and which idles in those 5 s. Both then follow the instruction. Their readings are equal in every second, so a rule that pays the first window of one pays the other for nothing. Letting a window's surplus cover its neighbour's
+shortfall would do that for every fleet, by 600 W a home. The loss is at most 10 Wh a battery and window, and over many batteries the registers' contents cancel.
+
+**A region that was never idle has no observable baseline.** A battery that follows a setpoint gives the same readings whatever its home uses. So two regions with different loads have equal journals, and any value is wrong for one.
+Refusing the instruction or paying nothing would punish a desk for an upgrade during continuous dispatch. The leader journals the released output as late as it can, so a booking gets a true measurement if there is a pause before it,
+and `audit` raises its alarm otherwise.
 
 ## A wrong guess
 
@@ -24,7 +47,7 @@ Journaling each instruction's first 50 periods was still too much: 1,344 booking
 
 ## The audit
 
-A verifier reads the entries of about 25 s around the measurement again. The measurement must lie between the least and the greatest total of its seconds, give or take 5%. Comparing it with their mean was rejected: telemetry is
+A verifier reads the entries of the measurement and 14 s around it again. The measurement must lie between the least and the greatest total of its seconds, give or take 5%. Comparing it with their mean was rejected: telemetry is
 about 2 s old, so in a small region one kettle at the edge of the span moves the mean by over 10%. Keeping every region's totals for each second was rejected too, because it would slow every verification for a check that most periods repeat.
 
 A mismatch does not fail `verify`, which would block that period's invoice for good. `audit` raises an alarm.

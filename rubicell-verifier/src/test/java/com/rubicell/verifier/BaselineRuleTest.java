@@ -99,6 +99,20 @@ class BaselineRuleTest {
     assertEquals(2880, settlePeriod().netPence());
   }
 
+  /**
+   * The readings are also those of a battery that idles in the first window, and whose meter starts
+   * 15 kJ into a step. See journal/measured-baseline.md.
+   */
+  @Test
+  void losesAtMostOneMeterStepInAWindow() throws IOException {
+    startJournals(new Ruleset.PayAsInstructed(4, 60, 0, 0, 30), 1);
+    importBaseline(0);
+    journals.appendBooking("a", START_MILLIS + 55_000, 3000, 65, PRICE);
+    appendReadings(120, (_, second) -> second > 55 && (second - 54) % 12 == 0 ? 36_000 : 0);
+
+    assertEquals(195 - 15, settlePeriod().netPence());
+  }
+
   @Test
   void allowsOneStepInEachWindow() throws IOException {
     startJournals(PAY_AS_INSTRUCTED, 1);

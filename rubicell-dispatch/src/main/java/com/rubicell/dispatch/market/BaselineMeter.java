@@ -2,19 +2,31 @@ package com.rubicell.dispatch.market;
 
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.Rounding;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 
 /** Averages each region's output while it follows no instruction, during one leadership. */
 public final class BaselineMeter {
   /** The longest dead time that dispatch allows for. Until then, output can still be instructed. */
   private static final long RECOVERY_MILLIS = 45_000;
 
-  private static final int MAX_SAMPLE_COUNT = 10;
+  /**
+   * The error from meter steps falls with the duration times the square root of the battery count.
+   * At this product it is 2% for meters of 10 Wh in homes of 400 W.
+   */
+  private static final int PRECISE_DURATION_PRODUCT = 2000;
+
+  private static final int MIN_WINDOW_SECONDS = 10;
+
+  /** An audit reads a window's readings a second time. */
+  private static final int MAX_WINDOW_SECONDS = 300;
+
+  /** A measurement that is this much older than another yields to it, however short that is. */
+  private static final int STALE_SECONDS = 1800;
 
   /** A new leader's first samples can lack the reports of some gateways. */
   private static final int MIN_SAMPLE_COUNT = 3;
@@ -29,7 +41,7 @@ public final class BaselineMeter {
   private static final int REGIONS_PER_TICK = 16;
 
   private final Source source;
-  private final List<ArrayDeque<Sample>> samplesByRegion = new ArrayList<>();
+  private final List<IdleSpan> spanByRegion = new ArrayList<>();
   private long passSecond;
   private int nextRegionIndex;
 
@@ -48,6 +60,20 @@ public final class BaselineMeter {
 
   private record Sample(long second, long watts, int batteryCount) {}
 
+  /** A region's last samples between two instructions. */
+  private static final class IdleSpan {
+    final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+    /** The end of the setpoints before the samples. */
+    long startMillis;
+
+    /**
+     * The last time at which the region was seen to have setpoints. The next sample after it starts
+     * a new span.
+     */
+    long lastSetpointMillis;
+  }
+
   public BaselineMeter(Source source) {
     this.source = source;
   }
@@ -65,17 +91,48 @@ public final class BaselineMeter {
     }
   }
 
-  List<Measurement> listMeasurements() {
-    return IntStream.range(0, samplesByRegion.size())
-        .mapToObj(regionIndex -> findMeasurement(regionIndex, MIN_SAMPLE_COUNT))
-        .flatMap(Optional::stream)
-        .toList();
+  /**
+   * Returns the better of this leader's measurement and the last {@code journaled} one. A short
+   * pause between instructions does not replace a longer measurement from before them.
+   */
+  Optional<Measurement> selectMeasurement(
+      int regionIndex, Optional<Measurement> journaled, long timeMillis) {
+    sampleRegion(regionIndex, timeMillis);
+    IdleSpan span = getSpan(regionIndex);
+    return computeMean(regionIndex)
+        .filter(_ -> span.samples.size() >= MIN_SAMPLE_COUNT || journaled.isEmpty())
+        .filter(own -> journaled.map(earlier -> replaces(own, earlier, span)).orElse(true))
+        .or(() -> journaled);
+  }
+
+  /** Returns whether a measurement is more than the fallback, or a first sample. */
+  static boolean isEstablished(Measurement measurement) {
+    return getDurationSeconds(measurement) >= MIN_SAMPLE_COUNT;
+  }
+
+  /** Returns the present released output, for a region that has no measurement. */
+  Measurement createFallback(int regionIndex, long timeMillis) {
+    long second = toSampledSecond(timeMillis);
+    return new Measurement(
+        regionIndex, source.findReleasedWatts(regionIndex).orElse(0), second, second + 1);
+  }
+
+  int getRegionCount() {
+    return source.getRegionCount();
+  }
+
+  private static boolean replaces(Measurement own, Measurement earlier, IdleSpan span) {
+    int windowSeconds = computeWindowSeconds(span.samples.getLast().batteryCount());
+    return own.endSecond() >= earlier.endSecond()
+        && (earlier.endSecond() * 1000 > span.startMillis
+            || getDurationSeconds(own) >= Math.min(windowSeconds, getDurationSeconds(earlier))
+            || own.endSecond() - earlier.endSecond() >= STALE_SECONDS);
   }
 
   /** Returns the mean of the region's last samples, however old they are. */
-  private Optional<Measurement> findMeasurement(int regionIndex, int minSampleCount) {
-    ArrayDeque<Sample> allSamples = getSamples(regionIndex);
-    if (allSamples.size() < minSampleCount) {
+  private Optional<Measurement> computeMean(int regionIndex) {
+    ArrayDeque<Sample> allSamples = getSpan(regionIndex).samples;
+    if (allSamples.isEmpty()) {
       return Optional.empty();
     }
     long maxCount = allSamples.stream().mapToInt(Sample::batteryCount).max().orElseThrow();
@@ -92,46 +149,47 @@ public final class BaselineMeter {
             samples.getLast().second() + 1));
   }
 
-  /**
-   * Returns the measurement for an instruction at {@code timeMillis}: the newer of this leader's
-   * and the last {@code journaled} one. A region that has neither gets its released output of now.
-   */
-  Measurement selectMeasurement(int regionIndex, Optional<Measurement> journaled, long timeMillis) {
-    sampleRegion(regionIndex, timeMillis);
-    long second = toSampledSecond(timeMillis);
-    return findMeasurement(regionIndex, journaled.isPresent() ? MIN_SAMPLE_COUNT : 1)
-        .filter(own -> own.endSecond() >= journaled.map(Measurement::endSecond).orElse(0L))
-        .or(() -> journaled)
-        .orElseGet(
-            () ->
-                new Measurement(
-                    regionIndex,
-                    source.findReleasedWatts(regionIndex).orElse(0),
-                    second,
-                    second + 1));
-  }
-
   private void sampleRegion(int regionIndex, long timeMillis) {
-    ArrayDeque<Sample> samples = getSamples(regionIndex);
+    IdleSpan span = getSpan(regionIndex);
+    ArrayDeque<Sample> samples = span.samples;
     long second = toSampledSecond(timeMillis);
-    if (timeMillis < source.getLastSetpointMillis(regionIndex) + RECOVERY_MILLIS
+    long lastSetpointMillis = source.getLastSetpointMillis(regionIndex);
+    span.lastSetpointMillis =
+        Math.max(span.lastSetpointMillis, Math.min(lastSetpointMillis, timeMillis));
+    if (timeMillis < lastSetpointMillis + RECOVERY_MILLIS
         || (!samples.isEmpty() && samples.getLast().second() >= second)) {
       return;
     }
-    source
-        .findReleasedWatts(regionIndex)
-        .ifPresent(
-            watts -> {
-              samples.removeIf(sample -> sample.second() <= second - MAX_SAMPLE_COUNT);
-              samples.add(new Sample(second, watts, source.countReportingBatteries(regionIndex)));
-            });
+    OptionalLong watts = source.findReleasedWatts(regionIndex);
+    if (watts.isEmpty()) {
+      return;
+    }
+    if (span.lastSetpointMillis > span.startMillis) {
+      span.startMillis = span.lastSetpointMillis;
+      samples.clear();
+    }
+    int batteryCount = source.countReportingBatteries(regionIndex);
+    samples.add(new Sample(second, watts.getAsLong(), batteryCount));
+    long firstSecond = second - computeWindowSeconds(batteryCount) + 1;
+    while (samples.getFirst().second() < firstSecond) {
+      samples.removeFirst();
+    }
   }
 
-  private ArrayDeque<Sample> getSamples(int regionIndex) {
-    while (samplesByRegion.size() <= regionIndex) {
-      samplesByRegion.add(new ArrayDeque<>());
+  private IdleSpan getSpan(int regionIndex) {
+    while (spanByRegion.size() <= regionIndex) {
+      spanByRegion.add(new IdleSpan());
     }
-    return samplesByRegion.get(regionIndex);
+    return spanByRegion.get(regionIndex);
+  }
+
+  private static int computeWindowSeconds(int batteryCount) {
+    int root = BigInteger.valueOf(Math.max(1, batteryCount)).sqrt().intValue();
+    return Math.clamp(PRECISE_DURATION_PRODUCT / root, MIN_WINDOW_SECONDS, MAX_WINDOW_SECONDS);
+  }
+
+  private static long getDurationSeconds(Measurement measurement) {
+    return measurement.endSecond() - measurement.startSecond();
   }
 
   private static long toSampledSecond(long timeMillis) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -126,7 +127,10 @@ public final class MarketLeader {
     }
   }
 
-  /** Journals the measurement of each region for each period that does not have a fixed one. */
+  /**
+   * Journals the measurement of each region for each period that does not have a fixed one. A
+   * region that has not been idle yet has until the start of the preceding period for that.
+   */
   private void journalMeasurements(
       long firstPeriod, long lastPeriod, LongFunction<int[]> regionFinder, long timeMillis) {
     Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
@@ -134,18 +138,26 @@ public final class MarketLeader {
         LongStream.rangeClosed(firstPeriod, lastPeriod).filter(ledger::hasBaselineRule).toArray()) {
       List<Measurement> measurements = new ArrayList<>();
       for (int regionIndex : regionFinder.apply(period)) {
-        RegionMarket region = ledger.getRegion(regionIndex);
-        if (region.findFixedMeasurement(period).isEmpty()) {
-          measurements.add(
+        if (ledger.getRegion(regionIndex).findFixedMeasurement(period).isEmpty()) {
+          Measurement measurement =
               measurementByRegion.computeIfAbsent(
                   regionIndex,
                   _ ->
-                      meter.selectMeasurement(
-                          regionIndex, region.findLastMeasurement(), timeMillis)));
+                      selectMeasurement(regionIndex, timeMillis)
+                          .orElseGet(() -> meter.createFallback(regionIndex, timeMillis)));
+          if (BaselineMeter.isEstablished(measurement)
+              || period <= ledger.getPeriod(timeMillis) + 1) {
+            measurements.add(measurement);
+          }
         }
       }
       appendMeasurements(period, measurements, timeMillis);
     }
+  }
+
+  private Optional<Measurement> selectMeasurement(int regionIndex, long timeMillis) {
+    return meter.selectMeasurement(
+        regionIndex, ledger.getRegion(regionIndex).findLastMeasurement(), timeMillis);
   }
 
   private int[] listCoveredRegions(long period) {
@@ -160,7 +172,10 @@ public final class MarketLeader {
     if (ledger.hasBaselineRule(period)) {
       appendMeasurements(
           period,
-          meter.listMeasurements().stream()
+          IntStream.range(0, meter.getRegionCount())
+              .mapToObj(regionIndex -> selectMeasurement(regionIndex, timeMillis))
+              .flatMap(Optional::stream)
+              .filter(BaselineMeter::isEstablished)
               .filter(
                   measurement -> {
                     RegionMarket region = ledger.getRegion(measurement.regionIndex());

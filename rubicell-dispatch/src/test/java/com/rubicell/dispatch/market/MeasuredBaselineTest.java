@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The baselines that a leader journals under {@code pay-as-instructed/4}, with periods of 100 s.
@@ -33,13 +35,73 @@ class MeasuredBaselineTest {
 
   @Test
   void journalsTheMeanOutputOnceForEachCoveredPeriod() {
-    runFor(20, 100, 1000);
-    runFor(5, 100, 3000);
+    runFor(20, 40_000, 1000);
+    runFor(5, 40_000, 3000);
     acceptInstruction(100);
     acceptInstruction(100);
 
     var expected = new Measurement(0, 2200, 14, 24);
     assertEquals(List.of(createEntry(0, expected), createEntry(1, expected)), entries);
+  }
+
+  /** Six homes of 400 W, whose meters all step in the same second. */
+  @ParameterizedTest
+  @CsvSource({"3600, 1", "36000, 20"})
+  void averagesOverManyStepsOfAFewCoarseMeters(int stepJoules, int tolerancePercent) {
+    runMeters(stepJoules, 400);
+    acceptInstruction(10);
+
+    assertEquals(2400, (double) getLastMeasurement().watts(), 24 * tolerancePercent);
+  }
+
+  @Test
+  void keepsALongMeasurementThroughAShortPauseUntilItIsStale() {
+    runMeters(3600, 400);
+    acceptInstruction(10);
+    Measurement first = getLastMeasurement();
+    for (int count = 1; count <= 40; count++) {
+      runFor(60, 6, 0);
+      acceptInstruction(10);
+      if (count <= 29) {
+        assertEquals(first, getLastMeasurement());
+      }
+    }
+
+    assertEquals(0, getLastMeasurement().watts());
+  }
+
+  @Test
+  void replacesALongMeasurementOfAPartOfTheFleet() {
+    runFor(300, 6, 600);
+    runFor(5, 60, 6000);
+    acceptInstruction(10);
+
+    assertEquals(6000, getLastMeasurement().watts());
+  }
+
+  @Test
+  void measuresABookingsBaselineLaterIfTheRegionHasNotBeenIdle() {
+    output.lastSetpointMillis = 100_000;
+    runFor(10, 100, 0);
+    acceptInstruction(1_000_000, 100);
+    output.lastSetpointMillis = 100_000;
+    runFor(500, 100, 1000);
+
+    assertEquals(
+        List.of(1000L),
+        entries.stream()
+            .filter(entry -> entry.period() == 10)
+            .map(entry -> entry.regions().getFirst().watts())
+            .toList());
+  }
+
+  @Test
+  void journalsTheReleasedOutputIfTheRegionIsNeverIdleBeforeABooking() {
+    output.lastSetpointMillis = 1_000_000;
+    acceptInstruction(1_000_000, 100);
+    runFor(1000, 100, 700);
+
+    assertEquals(List.of(createEntry(10, new Measurement(0, 700, 898, 899))), entries);
   }
 
   @Test
@@ -60,7 +122,7 @@ class MeasuredBaselineTest {
     runFor(30, 100, 0);
     acceptInstruction(10);
 
-    var expected = new Measurement(0, 1000, 9, 19);
+    var expected = new Measurement(0, 1000, 0, 19);
     assertEquals(List.of(createEntry(0, expected), createEntry(1, expected)), entries);
   }
 
@@ -73,7 +135,7 @@ class MeasuredBaselineTest {
     output.reportingCount = 0;
     acceptInstruction(10);
 
-    assertEquals(createEntry(1, new Measurement(0, 4000, 89, 99)), entries.getLast());
+    assertEquals(createEntry(1, new Measurement(0, 4000, 73, 99)), entries.getLast());
   }
 
   @Test
@@ -84,7 +146,7 @@ class MeasuredBaselineTest {
     leader = electLeader();
     runFor(500, 100, 0);
 
-    var expected = new Measurement(0, 1000, 9, 19);
+    var expected = new Measurement(0, 1000, 0, 19);
     assertEquals(
         LongStream.rangeClosed(0, 52).mapToObj(period -> createEntry(period, expected)).toList(),
         entries);
@@ -92,6 +154,7 @@ class MeasuredBaselineTest {
 
   @Test
   void journalsOneEntryForADistantBookingAndLeavesEarlierPeriodsOpen() {
+    runFor(20, 100, 1000);
     acceptInstruction(10_000_000, 3000);
     acceptInstruction(10_500_000, 100);
 
@@ -116,6 +179,16 @@ class MeasuredBaselineTest {
 
   private MarketImport.Result previewImport(Baseline baseline) {
     return leader.planImport(baseline, timeMillis).createReply(0).values().getFirst().result();
+  }
+
+  private Measurement getLastMeasurement() {
+    return entries.getLast().regions().getFirst();
+  }
+
+  private void runMeters(int stepJoules, int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      runFor(1, 6, 6L * stepJoules * (400 * (second + 1) / stepJoules - 400 * second / stepJoules));
+    }
   }
 
   private void runFor(int durationSeconds, int reportingCount, long releasedWatts) {

@@ -1,0 +1,88 @@
+package com.rubicell.audit;
+
+import static com.rubicell.vectors.SyntheticJournals.CALLER;
+import static com.rubicell.vectors.WorkedExamples.PERIOD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.audit.SyntheticPublisher.AuditResult;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.vectors.SyntheticJournals;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One home exports 1 kW. Its baseline is used in the period after that of its measurement. */
+class BaselineAlarmTest {
+  private static final long START_SECOND = PERIOD * 1800;
+
+  private final SyntheticPublisher publisher;
+
+  BaselineAlarmTest(@TempDir Path root) throws IOException {
+    publisher = new SyntheticPublisher(root, Ruleset.createDefault(4, 60));
+  }
+
+  @AfterEach
+  void closePublisher() {
+    publisher.close();
+  }
+
+  @Test
+  void acceptsAMeasurementThatTheReadingsSupport() throws IOException {
+    publishMeasurement(1000);
+
+    AuditResult result = publisher.runAudit();
+
+    assertEquals(0, result.exitCode(), result.output());
+    assertEquals(2, result.output().lines().count(), result.output());
+  }
+
+  @Test
+  void keepsTheAlarmOfAFalseMeasurementUntilItsPeriodIsAccepted() throws IOException {
+    publishMeasurement(0);
+
+    for (int run = 0; run < 2; run++) {
+      AuditResult result = publisher.runAudit();
+      assertEquals(1, result.exitCode(), result.output());
+      assertTrue(
+          result.output().contains("ALARM baseline: the baseline of 0 W for region north"),
+          result.output());
+    }
+    assertEquals(1, publisher.runAudit("--accept-baseline=" + PERIOD).exitCode());
+    assertEquals(0, publisher.runAudit("--accept-baseline=" + (PERIOD + 1)).exitCode());
+  }
+
+  @Test
+  void reportsAMeasurementFromBeforeTheAuditWithoutAnAlarm() throws IOException {
+    publishMeasurement(0);
+
+    AuditResult result = publisher.runAudit("--from=" + (PERIOD + 1));
+
+    assertEquals(0, result.exitCode(), result.output());
+    assertTrue(result.output().contains("No verified period has the readings"), result.output());
+  }
+
+  private void publishMeasurement(long watts) throws IOException {
+    SyntheticJournals journals = publisher.journals;
+    for (int second = 0; second < 40; second++) {
+      var batch = new ReadingBatchBuilder();
+      batch.addReading(0, second, 1000, 0);
+      journals.advanceTime((START_SECOND + second) * 1000 + 1500);
+      journals.appendReadings(0, PERIOD, batch.encode());
+    }
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER,
+            PERIOD + 1,
+            List.of(new Measurement(0, watts, START_SECOND + 20, START_SECOND + 30))));
+    journals.appendBooking("a", (START_SECOND + 2000) * 1000, 5000, 10, 16_000_000);
+    publisher.publishPeriods(PERIOD);
+    publisher.publishPeriods(PERIOD + 1);
+  }
+}

@@ -47,7 +47,7 @@ final class HeldBatteryTest {
     assertEquals(expectedSetpointCount, battery.receivedSetpointCount);
 
     submitSetpoints(index, /* isHeld= */ false);
-    cluster.runForMillis(16_000);
+    cluster.runForMillis(DeliveryCluster.WINDOW_MILLIS);
     assertEquals(0, battery.getInstructionIndex());
     assertEquals(expectedSetpointCount + 1, battery.receivedSetpointCount);
   }

@@ -70,11 +70,13 @@ final class InFlightSetpoints {
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
     long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(times.startMillis()));
     setpoint.setSource(settings.epoch(), times.setpointIndex(), times.instructionIndex());
+    long holdUntilUptimeMillis = leases.extendLease(session);
     setpoint.setTimes(
         link.getBootId(),
         link.toUptimeMillis(nowMillis) - elapsedMillis,
         applyByUptimeMillis,
-        leases.extendLease(session));
+        // A release lasts only as long as it must to be accepted until its deadline.
+        batch.isHeld(row) ? holdUntilUptimeMillis : applyByUptimeMillis + 1);
     batch.copyProfile(row, setpoint);
 
     session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));

@@ -96,7 +96,7 @@ final class SentSetpoint {
     return setpointIndex >= powerIndex;
   }
 
-  /** Returns false for a release, which is a setpoint of 0 W that is not renewed. */
+  /** Returns false for a release, which is a setpoint of 0 W whose lease ends at its deadline. */
   boolean isHeld() {
     return isHeld;
   }

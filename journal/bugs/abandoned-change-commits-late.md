@@ -12,7 +12,10 @@
   uses the ticket only after the answer, which follows any earlier reset. It costs a round trip to the client, and a distant client can lose more tickets to conflicting changes.
 - **Third fix:** HTTP/1.1 has no PING, and a request that a proxy delivers late has the same bytes as a repetition, which must apply. The missing fact belongs in the request. The caller now fetches
   the ticket itself, as a version, and an api node answers 412 instead of replacing it. A journal index would need replicated state for each subject, and would miss a later change that had no effect and so no entry.
-- **Limit:** a request without the header has only the first two fixes. So has an import after its first command: with 412 there, two concurrent imports would restart each other without end.
+- **Fourth fix:** a market import took a new ticket for its later periods, and so overwrote a later import. It now ends with 412, or 503 without the header. All market values had been one subject, with which
+  any two imports would restart each other without end. The subject is now one input of one period. A fleet import needs no such check: a later import voids its staged parts.
+- **Limit:** a request without the header has only the first two fixes. Over HTTP/1.1, a server receives the same bytes at the same time whether a proxy delayed an abandoned change or the administrator
+  sent it again on purpose. The second must apply, because released programs send no header, so the first does too.
 - **Cost:** one more round trip to the leader for each administrative request, whose first command is sent twice. Instructions need no ticket.
-- **Tests:** `CallPreconditionsTest`, `OperatorApiTest.refusesAVersionedChangeThatAProxyDeliversLateOverHttp1`,
+- **Tests:** `CallPreconditionsTest`, `DispatchAccessTest.endsAnImportBeforeAPeriodThatALaterChangeHasSet`, `OperatorApiTest.refusesAVersionedChangeThatAProxyDeliversLateOverHttp1`,
   `OperatorApiTest.ignoresAChangeThatItsCallerAbandonedWhileTheNodeWasPaused` and `ignoresAChangeWhoseStreamResetAProxyDeliversLate`.

@@ -21,4 +21,9 @@
 - **Rejected without trying.** The leader could derive the indexes from delivery records. That needs 8 bytes for each battery in the replicated state, written at every record, and a gateway
   that fails reports no result for its last second. A setpoint of 0 W would need no index, but a retired battery is promised to get none.
 - **Tests.** `stopsBatteryThatMissedItsRetirementAndReconnectsToARunningGateway` and `batteryRunsAtAnotherGatewayUntilItsRetirement`.
-  `stopsBatteryThatMissedItsRetirementAndReconnectsToAnotherGateway` restarts the gateway, and is expected to fail.
+  `leaseStopsBatteryThatMissedItsRetirementAndAGatewayRestart` checks the bound of the rest.
+
+## Why the rest is a limit
+
+The battery holds a lease that was given before anyone knew of the retirement, and it is disconnected. If it stays so, no message can stop it, and it runs until that lease ends. A reconnection after a gateway's restart has the same
+bound. Only postponing the retirement by a period would remove that overrun of at most 15 s. The battery would then be dispatched for 30 more minutes, against the promise that it retires from the next period.

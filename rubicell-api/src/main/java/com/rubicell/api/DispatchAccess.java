@@ -39,6 +39,9 @@ public final class DispatchAccess {
   /** The key of a request's ticket in its routing context. All its commands use that ticket. */
   private static final String TICKET_KEY = "ticket";
 
+  /** Set in the routing context once a command of the request has run. */
+  private static final String HAS_BEGUN_KEY = "has_begun";
+
   private static final Pattern VERSION_PATTERN = Pattern.compile("([0-9]{1,18})\\.([0-9]{1,18})");
 
   private final Environment environment;
@@ -254,9 +257,11 @@ public final class DispatchAccess {
       DispatchRequest.Command command,
       int ticketCount,
       Consumer<DispatchReply.CommandResult> resultHandler) {
-    // Once a command of the request has run, its version has shown that it did not arrive late.
+    // A fleet import's later parts may take a new ticket, because any later import voids them.
+    boolean hasBegun = request.getRouting().get(HAS_BEGUN_KEY, false);
+    boolean isStaging = hasBegun && command.isStaged();
     Optional<DispatchReply.Ticket> expectedVersion =
-        request.getRouting().get(TICKET_KEY) == null ? parseVersion(request) : Optional.empty();
+        isStaging ? Optional.empty() : parseVersion(request);
     DispatchReply.Ticket ticket =
         expectedVersion.orElse(request.getRouting().get(TICKET_KEY, DispatchReply.Ticket.NONE));
     Consumer<DispatchReply> replyHandler =
@@ -273,7 +278,14 @@ public final class DispatchAccess {
                         + ticket.term()
                         + "."
                         + ticket.number()
+                        + (hasBegun ? ", after a part of this change was applied" : "")
                         + "; if the change is still needed, repeat it with a new version");
+            case DispatchReply.Ticket _ when hasBegun && !isStaging ->
+                throw new ApiException(
+                    503,
+                    "overloaded",
+                    "a conflicting change or a change of leader interrupted this one;"
+                        + " if it is still needed, repeat the request");
             case DispatchReply.Ticket _ when ticketCount == MAX_TICKET_COUNT ->
                 throw new ApiException(
                     503,
@@ -287,7 +299,7 @@ public final class DispatchAccess {
                   () -> forwardCommand(request, command, ticketCount + 1, resultHandler));
             }
             default -> {
-              request.getRouting().put(TICKET_KEY, ticket);
+              request.getRouting().put(TICKET_KEY, ticket).put(HAS_BEGUN_KEY, true);
               resultHandler.accept((DispatchReply.CommandResult) reply);
             }
           }

@@ -1,5 +1,12 @@
 package com.rubicell.api;
 
+import com.rubicell.dispatch.request.DispatchReply.Ticket;
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.transport.ApiHeaders;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -50,6 +57,73 @@ class DispatchAccessTest {
     var router = new ApiRouter(vertx, (_, _) -> Identity.parse("administrator:test"));
     router.addGet(
         "/change", ApiRouter.ADMINISTRATORS, request -> sendExcessChange(request, hasLeader));
+
+    HttpResponse<String> response = sendGet(router, HttpRequest.newBuilder());
+
+    assertEquals(503, response.statusCode(), response.body());
+    assertTrue(response.body().contains(expectedReason), response.body());
+  }
+
+  /** An import has two periods, and another caller changes a period between them. */
+  @ParameterizedTest
+  @CsvSource({"true, 2, 412", "false, 2, 503", "true, 3, 200", "false, 3, 200"})
+  void endsAnImportBeforeAPeriodThatALaterChangeHasSet(
+      boolean hasVersion, int changedPeriodOffset, int expectedStatus) throws Exception {
+    var simulation = new Simulation(1);
+    SETTINGS.getDispatchReplicas().forEach(nodeId -> startReplica(simulation, nodeId));
+    SimulatedEnvironment environment = simulation.startNode(NodeId.parse("api-0"));
+    var client =
+        new DispatchClient(environment, SETTINGS, new LeaderTracker(environment, SETTINGS));
+    var access = new DispatchAccess(environment, client);
+    simulation.runFor(Duration.ofSeconds(5));
+    Function<Ticket, DispatchReply> laterChange =
+        ticket -> {
+          var reply = new CompletableFuture<Optional<DispatchReply>>();
+          client.sendRequest(
+              "",
+              createPrice(changedPeriodOffset, 7),
+              Optional.empty(),
+              Optional.of(ticket),
+              reply::complete);
+          simulation.runFor(Duration.ofSeconds(1));
+          return reply.resultNow().orElseThrow();
+        };
+    var version = (Ticket) laterChange.apply(Ticket.NONE);
+    var router = new ApiRouter(vertx, (_, _) -> Identity.parse("administrator:test"));
+    router.addGet(
+        "/change",
+        ApiRouter.ADMINISTRATORS,
+        request -> {
+          var _ = vertx.setPeriodic(1, _ -> simulation.runFor(Duration.ofMillis(10)));
+          access.fetchResult(
+              request,
+              createPrice(1, 5),
+              _ -> {
+                var _ = laterChange.apply((Ticket) laterChange.apply(Ticket.NONE));
+                access.fetchResult(
+                    request,
+                    createPrice(2, 5),
+                    _ -> request.sendJson(200, JsonNodeFactory.instance.objectNode()));
+              });
+        });
+    HttpRequest.Builder request = HttpRequest.newBuilder();
+    if (hasVersion) {
+      request.header(ApiHeaders.EXPECTED_VERSION, version.term() + "." + version.number());
+    }
+
+    HttpResponse<String> response = sendGet(router, request);
+
+    assertEquals(expectedStatus, response.statusCode(), response.body());
+  }
+
+  private static DispatchRequest.Command createPrice(int periodOffset, long price) {
+    long period = SETTINGS.settlementStartSecond() / SETTINGS.periodSeconds() + periodOffset;
+    return new DispatchRequest.ImportMarketValues(
+        new SystemPrice("administrator:test", period, price), price);
+  }
+
+  private HttpResponse<String> sendGet(ApiRouter router, HttpRequest.Builder request)
+      throws Exception {
     int port =
         HttpListeners.createServer(
                 vertx, HttpListeners.createOptions(Optional.empty(), ClientAuth.NONE))
@@ -57,14 +131,10 @@ class DispatchAccessTest {
             .listen(0, "127.0.0.1")
             .await()
             .actualPort();
-
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      HttpResponse<String> response =
-          client.send(
-              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/change")).build(),
-              HttpResponse.BodyHandlers.ofString());
-      assertEquals(503, response.statusCode(), response.body());
-      assertTrue(response.body().contains(expectedReason), response.body());
+      return client.send(
+          request.uri(URI.create("http://127.0.0.1:" + port + "/change")).build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 

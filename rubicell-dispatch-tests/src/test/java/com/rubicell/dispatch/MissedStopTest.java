@@ -157,14 +157,19 @@ class MissedStopTest {
     assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
   }
 
-  @Test
-  void stopsBatteryThatMissedItsRetirementAndReconnectsToAnotherGateway() {
+  /** No running gateway knows its setpoint, so it runs as long as if it had stayed away. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaseStopsBatteryThatMissedItsRetirementAndAGatewayRestart(boolean reconnects) {
     retireAfterDisconnection();
     fixture.restartGateway();
-    reconnectBattery();
-    KnownIssue.expectFailure(
-        "a battery whose retirement follows its last renewal runs on if no running gateway knows its lease",
-        () -> assertEquals(0, fixture.sumPowerWatts("north")));
+    if (reconnects) {
+      fixture.connectInverter("north-0", inverter);
+    }
+
+    fixture.runForMillis(14_500);
+
+    assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package com.rubicell.dispatch;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import com.rubicell.dispatch.market.ImportPlan;
 import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
@@ -26,12 +29,12 @@ import java.util.function.Consumer;
  * A caller may also fetch its ticket itself, as the version that it expects.
  */
 final class CallPreconditions {
-  /** Subjects that share a bucket can only cause a needless resend. */
+  /** Batteries that share a bucket can only cause a needless resend. */
   private static final int BUCKET_COUNT = 1 << 14;
 
   private final DispatchState state;
   private final RevocationList revocations = new RevocationList();
-  private final long[] lastTicketNumbers = new long[BUCKET_COUNT];
+  private final Map<String, Long> lastTicketNumberBySubject = new HashMap<>();
   private int revocationCount;
   private long ticketCount;
 
@@ -66,30 +69,30 @@ final class CallPreconditions {
   }
 
   private boolean useTicket(DispatchCall call, Ticket ticket) {
-    int[] buckets =
-        listSubjects(call.request()).stream()
-            .mapToInt(subject -> Math.floorMod(subject.hashCode(), BUCKET_COUNT))
-            .toArray();
+    List<String> subjects = listSubjects(call.request());
     if (ticket.term() != call.term()
         || ticket.number() > ticketCount
-        || Arrays.stream(buckets).anyMatch(bucket -> lastTicketNumbers[bucket] > ticket.number())) {
+        || subjects.stream()
+            .anyMatch(
+                subject -> lastTicketNumberBySubject.getOrDefault(subject, 0L) > ticket.number())) {
       return false;
     }
-    for (int bucket : buckets) {
-      lastTicketNumbers[bucket] = ticket.number();
-    }
+    subjects.forEach(subject -> lastTicketNumberBySubject.put(subject, ticket.number()));
     return true;
   }
 
   /** A command can undo another only if they have a subject in common. */
   private static List<String> listSubjects(DispatchRequest request) {
     return switch (request) {
-      case DispatchRequest.ChangeBatteries change -> change.batteryIds();
+      case DispatchRequest.ChangeBatteries change ->
+          change.batteryIds().stream()
+              .map(id -> "battery bucket " + Math.floorMod(id.hashCode(), BUCKET_COUNT))
+              .toList();
       case DispatchRequest.StagePartWithoutHubs _, Append(FleetImportPart _) ->
           List.of("fleet import");
       case Append(RulesetEntry _), Append(RulesetWithdrawal _) -> List.of("ruleset timeline");
-      case Append append when ImportPlan.isProposal(append.entry()) -> List.of("market values");
-      case DispatchRequest.ImportMarketValues _ -> List.of("market values");
+      case Append append when ImportPlan.isProposal(append.entry()) -> List.of(ImportPlan.describeSubject(append.entry()));
+      case DispatchRequest.ImportMarketValues values -> List.of(ImportPlan.describeSubject(values.proposal()));
       default -> List.of();
     };
   }

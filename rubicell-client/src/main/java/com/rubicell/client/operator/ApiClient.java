@@ -1,5 +1,7 @@
 package com.rubicell.client.operator;
 
+import java.util.UUID;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.HttpTransport.Probe;
 import com.rubicell.client.operator.HttpTransport.Request;
@@ -109,10 +111,11 @@ public class ApiClient implements AutoCloseable {
 
   /**
    * Returns the answer to the import of a fleet or market file. It includes the changes of an
-   * interrupted attempt, unless its {@code warnings} say otherwise.
+   * interrupted attempt, which the dispatch journal keeps under the import's id.
    */
   public JsonNode importFile(String path, byte[] content) throws IOException {
-    return new FileImport(this, path, content).importFile();
+    String parameter = (path.contains("?") ? "&" : "?") + "import_id=" + UUID.randomUUID();
+    return send("POST", path + parameter, "text/csv", content).requireSuccess().parseJson();
   }
 
   /**
@@ -122,19 +125,6 @@ public class ApiClient implements AutoCloseable {
    * @throws HttpTimeoutException if a node began an answer, but none was complete in time
    */
   public ApiResponse send(String method, String path, String contentType, byte[] body)
-      throws IOException {
-    return sendToAnyNode(method, path, contentType, body, _ -> {});
-  }
-
-  /**
-   * {@code interruptionListener} receives each node whose failed attempt may have had an effect.
-   */
-  ApiResponse sendToAnyNode(
-      String method,
-      String path,
-      String contentType,
-      byte[] body,
-      Consumer<URI> interruptionListener)
       throws IOException {
     List<String> failures = new ArrayList<>();
     ApiResponse response = null;
@@ -151,12 +141,7 @@ public class ApiClient implements AutoCloseable {
             preferredTarget = target;
             return response;
           }
-          interruptionListener.accept(endpoints.get(index));
         } catch (ExecutionException e) {
-          if (!(e.getCause() instanceof ConnectException
-              || e.getCause() instanceof HttpConnectTimeoutException)) {
-            interruptionListener.accept(endpoints.get(index));
-          }
           hasBodyTimeout |= e.getCause() instanceof TimeoutException;
           failures.add(
               target.uri() + ": " + describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
@@ -209,8 +194,7 @@ public class ApiClient implements AutoCloseable {
               target.resolve("/v1/change-version"),
               createRequest("GET", "", new byte[0], REQUEST_TIMEOUT));
       if (version.status() != 200) {
-        // An api node of an earlier release has no versions.
-        return version.status() == 404 ? sendWithProbes(target, request) : version;
+        return version;
       }
       var headers = new HashMap<>(request.headers());
       headers.put(ApiHeaders.EXPECTED_VERSION, version.parseJson().path("version").asText());

@@ -44,6 +44,10 @@ class ApiClientTest {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(executor);
     server.start();
+    var versionCount = new AtomicInteger();
+    handleRequests(
+        "/v1/change-version",
+        _ -> createResponse(200, "{\"version\": \"1." + versionCount.incrementAndGet() + "\"}"));
     var endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
     client = new ApiClient(List.of(endpoint, endpoint), Optional.empty(), Duration.ofMillis(10));
   }
@@ -53,33 +57,6 @@ class ApiClientTest {
     client.close();
     server.stop(0);
     executor.shutdownNow();
-  }
-
-  /** A {@code firstStatus} of 0 closes the connection without an answer. */
-  @ParameterizedTest
-  @CsvSource({
-    MARKET_PATH + ", 200, 0",
-    MARKET_PATH + ", 503, 1",
-    MARKET_PATH + ", 0, 1",
-    "/v1/fleet, 200, 0",
-    "/v1/fleet, 0, 1"
-  })
-  void reportsThatAnImportWasRepeatedOnAnEarlierRelease(
-      String path, int firstStatus, int expectedWarningCount) throws IOException {
-    var isFirst = new AtomicBoolean(true);
-    handleRequests("/v1/regions", _ -> createResponse(200, ""));
-    handleRequests(
-        path,
-        query ->
-            query.isEmpty()
-                ? createResponse(
-                    isFirst.getAndSet(false) ? firstStatus : 200, "{\"unchanged_count\": 1}")
-                : createResponse(400, "unknown query parameter '" + query.split("=", -1)[0] + "'"));
-
-    JsonNode result = client.importFile(path, new byte[1]);
-
-    assertEquals(1, result.path("unchanged_count").asInt());
-    assertEquals(expectedWarningCount, result.path("warnings").size());
   }
 
   @Test
@@ -100,10 +77,10 @@ class ApiClientTest {
     assertTrue(message.contains("has epoch 1, but the cluster was restored as epoch 2"), message);
   }
 
-  /** A request before the import would delay it, perhaps past the start of its first period. */
+  /** A {@code firstStatus} of 0 closes the connection without an answer. */
   @ParameterizedTest
-  @CsvSource({"200, 1", "0, 2"})
-  void sendsAMarketFileAtOnceAndRepeatsItWithTheSameImportId(
+  @CsvSource({"200, 1", "0, 2", "412, 2", "503, 2"})
+  void repeatsAMarketFileWithTheSameImportId(
       int firstStatus, int expectedRequestCount) throws IOException {
     List<String> queries = new CopyOnWriteArrayList<>();
     handleRequests("/v1/regions", _ -> createResponse(200, ""));
@@ -156,11 +133,7 @@ class ApiClientTest {
 
   @Test
   void repeatsAnOvertakenChangeWithANewVersion() throws IOException {
-    var versionCount = new AtomicInteger();
     var sentVersions = new CopyOnWriteArrayList<String>();
-    handleRequests(
-        "/v1/change-version",
-        _ -> createResponse(200, "{\"version\": \"1." + versionCount.incrementAndGet() + "\"}"));
     server.createContext(
         "/v1/fleet/include",
         exchange -> {

@@ -31,10 +31,7 @@ public final class ImportPlan {
   ImportPlan(MarketLedger ledger, DispatchEntry proposal, long currentPeriod) {
     this.ledger = ledger;
     this.currentPeriod = currentPeriod;
-    period =
-        proposal instanceof SystemPriceVersion version
-            ? version.price().period()
-            : proposal.getHeaderPeriod();
+    period = getPeriod(proposal);
     switch (proposal) {
       case BidOfferPrices prices -> planPrices(prices.toLadders());
       case BidOfferLadders ladders -> planPrices(ladders);
@@ -50,6 +47,23 @@ public final class ImportPlan {
           true;
       default -> false;
     };
+  }
+
+  /** Returns a text that two proposals share if one can replace the other's values. */
+  public static String describeSubject(DispatchEntry proposal) {
+    String input =
+        switch (proposal) {
+          case BidOfferPrices _, BidOfferLadders _ -> "prices";
+          case Baseline _ -> "baselines";
+          default -> "system price";
+        };
+    return input + " of period " + getPeriod(proposal);
+  }
+
+  private static long getPeriod(DispatchEntry proposal) {
+    return proposal instanceof SystemPriceVersion version
+        ? version.price().period()
+        : proposal.getHeaderPeriod();
   }
 
   /**

@@ -109,7 +109,13 @@ public sealed interface DispatchRequest
 
   /** A change other than an instruction, answered with {@link DispatchReply.CommandResult}. */
   sealed interface Command extends DispatchRequest
-      permits Append, ChangeBatteries, StagePartWithoutHubs, ImportMarketValues {}
+      permits Append, ChangeBatteries, StagePartWithoutHubs, ImportMarketValues {
+    /** Returns whether it is a part of a fleet import. */
+    default boolean isStaged() {
+      return this instanceof StagePartWithoutHubs
+          || (this instanceof Append append && append.entry() instanceof FleetImportPart);
+    }
+  }
 
   /**
    * Journals an entry, unless the same one is already in force. An api node may send a ruleset

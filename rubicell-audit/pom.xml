@@ -17,11 +17,5 @@
       <groupId>com.rubicell</groupId>
       <artifactId>rubicell-verifier</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.rubicell</groupId>
-      <artifactId>rubicell-verifier</artifactId>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -1,30 +1,27 @@
 package com.rubicell.api;
 
-import com.rubicell.dispatch.request.DispatchReply.Ticket;
-import com.rubicell.model.dispatch.SystemPrice;
-import com.rubicell.transport.ApiHeaders;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.Ticket;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Revocation;
+import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.Identity;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
+import com.rubicell.transport.ApiHeaders;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
 import java.net.URI;
@@ -33,6 +30,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

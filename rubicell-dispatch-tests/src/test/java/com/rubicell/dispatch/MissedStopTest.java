@@ -9,7 +9,6 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

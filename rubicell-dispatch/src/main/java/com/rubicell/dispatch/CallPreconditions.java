@@ -1,8 +1,5 @@
 package com.rubicell.dispatch;
 
-import java.util.Map;
-import java.util.HashMap;
-
 import com.rubicell.dispatch.market.ImportPlan;
 import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
@@ -16,7 +13,9 @@ import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.protocol.RevocationList;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -91,8 +90,10 @@ final class CallPreconditions {
       case DispatchRequest.StagePartWithoutHubs _, Append(FleetImportPart _) ->
           List.of("fleet import");
       case Append(RulesetEntry _), Append(RulesetWithdrawal _) -> List.of("ruleset timeline");
-      case Append append when ImportPlan.isProposal(append.entry()) -> List.of(ImportPlan.describeSubject(append.entry()));
-      case DispatchRequest.ImportMarketValues values -> List.of(ImportPlan.describeSubject(values.proposal()));
+      case Append append when ImportPlan.isProposal(append.entry()) ->
+          List.of(ImportPlan.describeSubject(append.entry()));
+      case DispatchRequest.ImportMarketValues values ->
+          List.of(ImportPlan.describeSubject(values.proposal()));
       default -> List.of();
     };
   }

@@ -22,7 +22,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -80,8 +79,8 @@ class ApiClientTest {
   /** A {@code firstStatus} of 0 closes the connection without an answer. */
   @ParameterizedTest
   @CsvSource({"200, 1", "0, 2", "412, 2", "503, 2"})
-  void repeatsAMarketFileWithTheSameImportId(
-      int firstStatus, int expectedRequestCount) throws IOException {
+  void repeatsAMarketFileWithTheSameImportId(int firstStatus, int expectedRequestCount)
+      throws IOException {
     List<String> queries = new CopyOnWriteArrayList<>();
     handleRequests("/v1/regions", _ -> createResponse(200, ""));
     handleRequests(

@@ -1,0 +1,224 @@
+package com.rubicell.benchmarks.delivery;
+
+import com.rubicell.gateway.delivery.BatterySession;
+import com.rubicell.gateway.delivery.GatewayDelivery;
+import com.rubicell.loadtest.field.LinkModel;
+import com.rubicell.model.battery.BatteryState;
+import com.rubicell.model.battery.ConfirmationResult;
+import com.rubicell.model.battery.Continuation;
+import com.rubicell.model.battery.LeaseRenewal;
+import com.rubicell.model.battery.MutableSetpoint;
+import com.rubicell.model.battery.SetpointView;
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.csv.FleetRow;
+import com.rubicell.testkit.Simulation;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+
+/** One connection with a field link, and its ideal batteries. A packet is a list of numbers. */
+final class SimulatedHub {
+  private static final long BOOT_ID = 1;
+  private static final int EPOCH = 1;
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final int SETPOINT = 0;
+  private static final int CONTINUATION = 1;
+  private static final int RENEWAL = 2;
+
+  final BatterySession[] sessions;
+  boolean isInSlice;
+
+  private final Simulation simulation;
+  private final SimulatedGateway gateway;
+  private final StatusExtension extension;
+  private final LongConsumer startListener;
+  private final SplittableRandom random;
+  private final int roundTripMillis;
+  private final BatteryState[] batteries;
+  private final int[] chargeWattHours;
+  private final LongArrayList commands = new LongArrayList();
+  private int unflushedCount;
+  private int attachedCount;
+  private long downlinkNanos;
+  private long uplinkNanos;
+
+  /** {@code startListener} gets the entry's index when a battery starts or continues a setpoint. */
+  SimulatedHub(
+      Simulation simulation,
+      SimulatedGateway gateway,
+      List<FleetRow> rows,
+      StatusExtension extension,
+      LongConsumer startListener) {
+    this.simulation = simulation;
+    this.gateway = gateway;
+    this.extension = extension;
+    this.startListener = startListener;
+    random = new SplittableRandom(rows.getFirst().batteryId().hashCode());
+    roundTripMillis = rows.getFirst().linkRoundTripMillis();
+    sessions = new BatterySession[rows.size()];
+    batteries = new BatteryState[rows.size()];
+    Arrays.setAll(batteries, _ -> new BatteryState(BOOT_ID));
+    chargeWattHours = rows.stream().mapToInt(FleetRow::initialChargeWattHours).toArray();
+    int firstHandle = gateway.hubs.size() * SimulatedGateway.MAX_SLOT_COUNT;
+    gateway.hubs.add(this);
+    for (int index = 0; index < rows.size(); index++) {
+      int slot = index;
+      gateway.delivery.lookUpBattery(
+          rows.get(slot).batteryId(),
+          enrolment -> {
+            sessions[slot] = gateway.delivery.attach(enrolment.orElseThrow(), firstHandle + slot);
+            if (++attachedCount == sessions.length) {
+              simulation.schedule(random.nextLong(SECOND_NANOS), this::sendReports);
+            }
+          });
+    }
+  }
+
+  boolean isAttached() {
+    return attachedCount == sessions.length;
+  }
+
+  void writeSetpoint(int slot, SetpointView setpoint) {
+    writeHeader(SETPOINT, slot, setpoint.setpointIndex(), setpoint.holdUntilUptimeMillis());
+    commands.add(setpoint.instructionIndex());
+    commands.add(setpoint.startUptimeMillis());
+    commands.add(setpoint.applyByUptimeMillis());
+    commands.add(setpoint.pointCount());
+    for (int point = 0; point < setpoint.pointCount(); point++) {
+      commands.add(setpoint.pointOffsetMillis(point));
+      commands.add(setpoint.pointWatts(point));
+    }
+  }
+
+  void writeContinuation(int slot, Continuation continuation) {
+    LeaseRenewal renewal = continuation.renewal();
+    writeHeader(CONTINUATION, slot, renewal.setpointIndex(), renewal.holdUntilUptimeMillis());
+    commands.add(continuation.nextSetpointIndex());
+    commands.add(continuation.instructionIndex());
+    commands.add(continuation.endUptimeMillis());
+  }
+
+  void writeRenewal(int slot, LeaseRenewal renewal) {
+    writeHeader(RENEWAL, slot, renewal.setpointIndex(), renewal.holdUntilUptimeMillis());
+  }
+
+  /** The packet is copied in another task, so that the gateway's figures leave that out. */
+  void flushCommands() {
+    if (unflushedCount == 0 && !commands.isEmpty()) {
+      simulation.schedule(0, this::transmitCommands);
+    }
+    unflushedCount = commands.size();
+  }
+
+  private void writeHeader(int type, int slot, long setpointIndex, long holdUntilMillis) {
+    commands.add(type);
+    commands.add(slot);
+    commands.add(setpointIndex);
+    commands.add(holdUntilMillis);
+  }
+
+  private void transmitCommands() {
+    var packet = new LongArrayList(commands.subList(0, unflushedCount));
+    commands.removeElements(0, unflushedCount);
+    unflushedCount = 0;
+    downlinkNanos = drawArrivalNanos(downlinkNanos);
+    simulation.schedule(
+        downlinkNanos - simulation.getElapsedNanos(), () -> applyCommands(packet.iterator()));
+  }
+
+  private void applyCommands(LongIterator fields) {
+    var answers = new LongArrayList();
+    var setpoint = new MutableSetpoint();
+    long uptimeMillis = getUptimeMillis();
+    while (fields.hasNext()) {
+      long type = fields.nextLong();
+      int slot = (int) fields.nextLong();
+      long index = fields.nextLong();
+      long deadlineMillis = fields.nextLong();
+      var renewal = new LeaseRenewal(BOOT_ID, EPOCH, index, deadlineMillis);
+      ConfirmationResult result = ConfirmationResult.EXPIRED;
+      if (type == SETPOINT) {
+        setpoint.setSource(EPOCH, index, fields.nextLong());
+        setpoint.setTimes(BOOT_ID, fields.nextLong(), fields.nextLong(), deadlineMillis);
+        for (int point = 0, count = (int) fields.nextLong(); point < count; point++) {
+          setpoint.setPoint(point, (int) fields.nextLong(), (int) fields.nextLong());
+        }
+        deadlineMillis = setpoint.applyByUptimeMillis();
+        result = batteries[slot].applySetpoint(setpoint, uptimeMillis);
+        if (result == ConfirmationResult.APPLIED) {
+          startListener.accept(index);
+        }
+      } else if (type == CONTINUATION) {
+        index = fields.nextLong();
+        var continuation = new Continuation(renewal, index, fields.nextLong(), fields.nextLong());
+        if (batteries[slot].continueSetpoint(continuation, uptimeMillis)) {
+          startListener.accept(index);
+          continue;
+        }
+      } else if (batteries[slot].renewLease(renewal, uptimeMillis)) {
+        continue;
+      }
+      answers.addAll(LongArrayList.of(slot, index, deadlineMillis, result.ordinal()));
+    }
+    if (!answers.isEmpty()) {
+      transmitUplink(() -> recordAnswers(answers));
+    }
+  }
+
+  private void recordAnswers(LongArrayList answers) {
+    ConfirmationResult[] results = ConfirmationResult.values();
+    for (int field = 0; field < answers.size(); field += 4) {
+      gateway.delivery.recordConfirmation(
+          sessions[(int) answers.getLong(field)],
+          BOOT_ID,
+          answers.getLong(field + 1),
+          answers.getLong(field + 2),
+          results[(int) answers.getLong(field + 3)]);
+    }
+  }
+
+  private void sendReports() {
+    simulation.schedule(SECOND_NANOS, this::sendReports);
+    // Deferred renewals leave with the acknowledgement of the readings.
+    flushCommands();
+    long uptimeMillis = getUptimeMillis();
+    long second = simulation.getTimeMillis() / 1000 - 1;
+    int[] joules = new int[batteries.length];
+    long[] instructionIndexes = new long[batteries.length];
+    for (int slot = 0; slot < batteries.length; slot++) {
+      joules[slot] = batteries[slot].getPowerWatts(uptimeMillis);
+      instructionIndexes[slot] = batteries[slot].getInstructionIndex(uptimeMillis);
+      chargeWattHours[slot] -= joules[slot] / 3600;
+    }
+    GatewayDelivery delivery = gateway.delivery;
+    transmitUplink(
+        () -> {
+          for (int slot = 0; slot < sessions.length; slot++) {
+            delivery.recordStatus(
+                sessions[slot], BOOT_ID, uptimeMillis, chargeWattHours[slot], extension);
+          }
+          for (int slot = 0; slot < sessions.length; slot++) {
+            delivery.recordReading(sessions[slot], second, joules[slot], instructionIndexes[slot]);
+          }
+        });
+  }
+
+  private void transmitUplink(Runnable handler) {
+    uplinkNanos = drawArrivalNanos(uplinkNanos);
+    simulation.schedule(
+        uplinkNanos - simulation.getElapsedNanos(), () -> gateway.environment.runTimed(handler));
+  }
+
+  private long drawArrivalNanos(long previousNanos) {
+    return Math.max(
+        previousNanos,
+        simulation.getElapsedNanos() + LinkModel.FIELD.drawDelayNanos(roundTripMillis, random));
+  }
+
+  private long getUptimeMillis() {
+    return simulation.getElapsedNanos() / 1_000_000;
+  }
+}

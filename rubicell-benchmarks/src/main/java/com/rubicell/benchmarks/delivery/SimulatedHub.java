@@ -209,7 +209,14 @@ final class SimulatedHub {
   private void transmitUplink(Runnable handler) {
     uplinkNanos = drawArrivalNanos(uplinkNanos);
     simulation.schedule(
-        uplinkNanos - simulation.getElapsedNanos(), () -> gateway.environment.runTimed(handler));
+        uplinkNanos - simulation.getElapsedNanos(),
+        () ->
+            gateway.environment.runTimed(
+                () -> {
+                  gateway.delivery.beginInput();
+                  handler.run();
+                  gateway.delivery.endInput();
+                }));
   }
 
   private long drawArrivalNanos(long previousNanos) {

@@ -68,7 +68,9 @@ final class TimedEnvironment implements Environment {
   public <M extends Message> void registerHandler(
       Class<M> type, Set<NodeRole> allowedSources, MessageHandler<M> handler) {
     environment.registerHandler(
-        type, allowedSources, (source, message) -> runTimed(() -> handler.handleMessage(source, message)));
+        type,
+        allowedSources,
+        (source, message) -> runTimed(() -> handler.handleMessage(source, message)));
   }
 
   @Override

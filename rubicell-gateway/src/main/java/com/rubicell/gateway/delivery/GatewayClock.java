@@ -15,6 +15,8 @@ final class GatewayClock {
    */
   private static final int INTERVAL_MILLIS = 500;
 
+  private static final long NO_INPUT = -1;
+
   private final int[] minRoundTripsMillis =
       new int[DeliveryTiming.DEPRIORITIZATION_MILLIS / INTERVAL_MILLIS];
   private final Environment environment;
@@ -22,6 +24,7 @@ final class GatewayClock {
   private final int windowMillis;
   private boolean hasReceivedGrant;
   private boolean isJournalTimeAdvancing;
+  private long inputMillis = NO_INPUT;
   private long requestMillis;
   private long receiveMillis;
   private long journalTimeMillis;
@@ -35,9 +38,20 @@ final class GatewayClock {
     this.windowMillis = settings.deliveryWindowMillis();
   }
 
-  /** Returns the time since the gateway started, rounded down. */
+  /** Returns the time since the gateway started, rounded down. It stands still during an input. */
   long getNowMillis() {
-    return (environment.getMonotonicNanos() - originNanos) / 1_000_000;
+    return inputMillis != NO_INPUT
+        ? inputMillis
+        : (environment.getMonotonicNanos() - originNanos) / 1_000_000;
+  }
+
+  void beginInput() {
+    endInput();
+    inputMillis = getNowMillis();
+  }
+
+  void endInput() {
+    inputMillis = NO_INPUT;
   }
 
   /**

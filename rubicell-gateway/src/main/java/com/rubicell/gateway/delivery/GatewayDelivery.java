@@ -252,6 +252,18 @@ public final class GatewayDelivery implements EnrolmentView {
     }
   }
 
+  /**
+   * Reads the clock once for all calls until {@link #endInput}, which must follow in the same task.
+   * Their messages must have arrived already, or a battery's deadlines would be too late.
+   */
+  public void beginInput() {
+    clock.beginInput();
+  }
+
+  public void endInput() {
+    clock.endInput();
+  }
+
   /** Records a battery's status. {@code uptimeMillis} should be taken just before it was sent. */
   public void recordStatus(
       BatterySession session,

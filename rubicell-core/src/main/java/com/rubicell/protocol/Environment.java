@@ -69,6 +69,15 @@ public interface Environment {
   void execute(Runnable task);
 
   /**
+   * Runs {@code task} on the node's worker thread, after the tasks of earlier calls. It may use
+   * only immutable data and state that belongs to the worker, and returns results with {@link
+   * #execute}. An exception stops the node. The default uses the node thread.
+   */
+  default void executeOnWorker(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Has the effect of an exception in a task. It is for code that runs on the node thread but
    * outside a handler or task, such as the input of a client's socket.
    */

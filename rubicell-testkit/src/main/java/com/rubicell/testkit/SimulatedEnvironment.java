@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  */
 public final class SimulatedEnvironment implements Environment {
   private static final long MILLION = 1_000_000;
+  private static final long MAX_WORKER_LAG_NANOS = 5_000_000;
 
   private final Simulation simulation;
   private final NodeId nodeId;
@@ -33,6 +34,7 @@ public final class SimulatedEnvironment implements Environment {
       };
   private long monotonicBaseNanos;
   private long driftStartNanos;
+  private long workerIdleNanos;
   private int driftPpm;
   private long wallClockOffsetMillis;
   private boolean paused;
@@ -156,6 +158,14 @@ public final class SimulatedEnvironment implements Environment {
   @Override
   public void execute(Runnable task) {
     simulation.schedule(0, () -> handleInput(task, deferredTasks));
+  }
+
+  /** The worker lags behind the node thread by a random time, and keeps the order of its tasks. */
+  @Override
+  public void executeOnWorker(Runnable task) {
+    long nowNanos = simulation.getElapsedNanos();
+    workerIdleNanos = Math.max(workerIdleNanos, nowNanos + random.nextLong(MAX_WORKER_LAG_NANOS));
+    simulation.schedule(workerIdleNanos - nowNanos, () -> handleInput(task, deferredTasks));
   }
 
   void receiveMessage(NodeId source, Message message) {

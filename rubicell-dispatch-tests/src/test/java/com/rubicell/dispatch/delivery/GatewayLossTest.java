@@ -4,7 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.Admission;
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.model.dispatch.RegionAvailability;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +71,37 @@ final class GatewayLossTest {
 
     long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(1, 1_000));
     assertTrue(waitMillis <= 20, "waitMillis=" + waitMillis);
+  }
+
+  /** The records of 40 MB exceed the bytes that the journal admits at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backlogOfRecordsLosesNoOutcomeAndLeavesRoomForInstructions(boolean hasSecondFailover) {
+    int offsetCount = 8_000_000;
+    List<Long> indexes = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      indexes.add(cluster.awaitLeader().appendCommand(new TestReplica.WideResplit(offsetCount)));
+    }
+    cluster.runForMillis(50);
+    TestReplica firstLeader = cluster.awaitLeader();
+    firstLeader.environment.pause();
+    TestReplica leader = cluster.awaitLeader();
+    firstLeader.environment.resume();
+    cluster.simulation.runUntil(
+        () -> {
+          assertEquals(Admission.OPEN, leader.journal.getAdmission());
+          return leader.closedCounts.containsKey(indexes.get(10));
+        },
+        Duration.ofSeconds(2));
+    if (hasSecondFailover) {
+      leader.environment.pause();
+    }
+    cluster.runForMillis(3_000);
+
+    for (long index : indexes.subList(0, indexes.size() - 1)) {
+      DeliveryCounts counts = cluster.awaitLeader().closedCounts.get(index);
+      assertEquals(offsetCount, counts.unconfirmed() + counts.applied(), counts.toString());
+    }
   }
 
   private void moveBattery(int index, int durationMillis) {

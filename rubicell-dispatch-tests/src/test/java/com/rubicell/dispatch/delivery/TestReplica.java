@@ -68,7 +68,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   private final DeliveryCluster cluster;
   private final byte[][] availability;
   private final byte[][] powerLimits;
-  private final Map<Long, DeliveryCounts> closedCounts = new TreeMap<>();
+  final Map<Long, DeliveryCounts> closedCounts = new TreeMap<>();
 
   private int movedBatteryIndex = -1;
 
@@ -80,11 +80,19 @@ public final class TestReplica implements StateMachine, DeliveryHost {
     disk = new SimulatedDisk(cluster.simulation);
     JournalReplica.format(disk, DeliveryCluster.SETTINGS, nodeId);
     disk.attach(environment);
+    ReplicaOptions defaults =
+        ReplicaOptions.createDefault(DeliveryCluster.SETTINGS, JournalIds.DISPATCH);
     journal =
         new JournalReplica(
             environment,
             DeliveryCluster.SETTINGS,
-            ReplicaOptions.createDefault(DeliveryCluster.SETTINGS, JournalIds.DISPATCH),
+            new ReplicaOptions(
+                defaults.journalId(),
+                defaults.electionTimeoutNanos(),
+                defaults.batchBytes(),
+                defaults.maxPendingBytes(),
+                /* snapshotIntervalBytes= */ Integer.MAX_VALUE,
+                defaults.storage()),
             disk);
     coordinator = new DeliveryCoordinator(environment, DeliveryCluster.SETTINGS, journal, this);
     journal.start(this);

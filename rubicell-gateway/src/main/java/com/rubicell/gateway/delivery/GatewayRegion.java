@@ -47,7 +47,8 @@ final class GatewayRegion {
   byte[] stateByOffset = {};
 
   /**
-   * By ascending index: the current batch, if any, and those whose outcomes are not yet committed.
+   * By ascending index: the current batch, if any, and those whose outcomes or deadlines are
+   * pending.
    */
   private final List<SetpointBatch> batches = new ArrayList<>();
 

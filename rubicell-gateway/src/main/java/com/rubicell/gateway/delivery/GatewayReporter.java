@@ -2,6 +2,7 @@ package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -9,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the leader informed of this gateway's batteries, their availability and their delivery
@@ -24,14 +24,6 @@ final class GatewayReporter {
   /** After a pause of this length, the last scans may count batteries that have left. */
   private static final int MAX_TICK_AGE_MILLIS = 5000;
 
-  private static final int RECEIPT_TIMEOUT_MILLIS = 300;
-
-  /**
-   * A new leader needs the rosters at once. The results, which are larger, follow after a random
-   * delay of up to this.
-   */
-  private static final int MAX_RESULT_DELAY_MILLIS = 800;
-
   /** An announcement waits for at most this many sessions of a scan. */
   private static final int SCAN_SLICE_SESSION_COUNT = 2048;
 
@@ -39,21 +31,18 @@ final class GatewayReporter {
   private final ClusterSettings settings;
   private final GatewayClock clock;
   private final List<GatewayRegion> regions;
-  private final long incarnation;
+  private final ReportSender reportSender;
   private final List<RegionScan> scans = new ArrayList<>();
   private final ArrayDeque<RegionScan> dueScans = new ArrayDeque<>();
   private final LongSupplier appliedIndexSource;
-  private @Nullable NodeId leader;
-  private long feedId;
-  private long nextSequence = 1;
-  private long acknowledgedSequence;
-  private long sentMillis;
-  private long resultsFromMillis;
   private long tickCount;
   private long tickMillis;
 
   /** Whether the tick in progress scans every region, because it follows a pause. */
   private boolean isRescanning;
+
+  /** Whether a report follows the next receipt at once. */
+  private boolean isReportUrgent;
 
   GatewayReporter(
       Environment environment,
@@ -67,7 +56,7 @@ final class GatewayReporter {
     this.settings = settings;
     this.clock = clock;
     this.regions = regions;
-    this.incarnation = incarnation;
+    reportSender = new ReportSender(environment, incarnation);
     tickMillis = clock.getNowMillis();
   }
 
@@ -76,42 +65,27 @@ final class GatewayReporter {
    * them.
    */
   void startFeed(NodeId source, long newFeedId) {
-    leader = source;
-    feedId = newFeedId;
-    acknowledgedSequence = 0;
-    resultsFromMillis =
-        clock.getNowMillis()
-            + environment.getRandom().nextInt(TICK_MILLIS, MAX_RESULT_DELAY_MILLIS);
-    if (!isRescanning && !areScansStale()) {
-      sendReport(source);
-    }
+    reportSender.startFeed(source, newFeedId);
+    reportRosterChanges();
   }
 
   /** Reports before the next tick, because the leader selects setpoints by the rosters. */
   void reportRosterChanges() {
-    if (leader != null && !isRescanning && !areScansStale()) {
+    if (!isRescanning && !areScansStale()) {
       for (GatewayRegion region : regions) {
         if (region.hasRosterChanged) {
-          getScan(region).updateRoster(nextSequence);
+          getScan(region).updateRoster();
         }
       }
-      sendReport(leader);
+      isReportUrgent = true;
+      sendReport();
     }
   }
 
   void handleReceipt(GatewayUpdate.ReportReceipt receipt) {
-    acknowledgedSequence = Math.max(acknowledgedSequence, receipt.reportSequence());
-    long nowMillis = clock.getNowMillis();
-    long[] closedBelowByRegion = receipt.closedBelowByRegion();
-    for (GatewayRegion region :
-        regions.subList(0, Math.min(regions.size(), closedBelowByRegion.length))) {
-      region
-          .getBatches()
-          .removeIf(
-              batch ->
-                  batch.key.setpointIndex() < closedBelowByRegion[region.regionIndex]
-                      && region.isFinal(batch)
-                      && batch.findLatestDeadlineMillis(nowMillis) <= nowMillis);
+    reportSender.handleReceipt(receipt);
+    if (isReportUrgent) {
+      reportRosterChanges();
     }
   }
 
@@ -165,85 +139,47 @@ final class GatewayReporter {
       region.expireHandovers(clock.getNowMillis());
       region.deprioritizeOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
       if (isScanDue(region) || region.hasRosterChanged) {
-        getScan(region).updateRoster(nextSequence);
+        getScan(region).updateRoster();
       }
       for (SetpointBatch batch : region.getBatches()) {
         if (isScanDue(region) || !batch.isAwaitingAnswers()) {
-          batch.publishResults(nextSequence);
+          batch.publishResults(reportSender);
         }
       }
     }
-    if (leader != null
-        && (isRescanning || !areScansStale())
-        && (acknowledgedSequence == nextSequence - 1
-            || clock.getNowMillis() - sentMillis >= RECEIPT_TIMEOUT_MILLIS)) {
-      sendReport(leader);
+    if (isRescanning || !areScansStale()) {
+      sendReport();
     }
     isRescanning = false;
   }
 
-  private void sendReport(NodeId destination) {
-    long appliedIndex = appliedIndexSource.getAsLong();
-    List<GatewayReport.RegionSummary> summaries = new ArrayList<>();
-    List<GatewayReport.Roster> rosters = new ArrayList<>();
-    List<GatewayReport.Result> results = new ArrayList<>();
-    List<GatewayReport.Coverage> coverages = new ArrayList<>();
+  private void sendReport() {
+    long nowMillis = clock.getNowMillis();
     for (GatewayRegion region : regions) {
-      RegionScan scan = getScan(region);
-      if (scan.rosterSequence > acknowledgedSequence) {
-        rosters.add(
-            new GatewayReport.Roster(
-                region.regionIndex,
-                scan.offsets,
-                scan.states,
-                scan.totals.getLimits(),
-                scan.newBatterySequence > acknowledgedSequence));
-      }
-      if (scan.coverageSequence > acknowledgedSequence) {
-        coverages.add(scan.totals.createCoverage(region.regionIndex));
-      }
-      long finalBelowIndex = appliedIndex + 1;
-      for (SetpointBatch batch : region.getBatches()) {
-        if (region.isFinal(batch)) {
-          batch.publishResults(nextSequence);
-        } else {
-          finalBelowIndex = Math.min(finalBelowIndex, batch.key.setpointIndex());
+      long openIndex = GatewayReport.RegionProgress.NO_OPEN_INDEX;
+      for (var iterator = region.getBatches().iterator(); iterator.hasNext(); ) {
+        SetpointBatch batch = iterator.next();
+        if (!region.isFinal(batch)) {
+          openIndex = Math.min(openIndex, batch.key.setpointIndex());
+          continue;
         }
-        if (batch.reportSequence > acknowledgedSequence
-            && clock.getNowMillis() < resultsFromMillis) {
-          batch.reportSequence = nextSequence + 1;
-          finalBelowIndex = Math.min(finalBelowIndex, batch.key.setpointIndex());
-        } else if (batch.reportSequence > acknowledgedSequence) {
-          results.add(batch.createResult());
+        batch.publishResults(reportSender);
+        if (batch.findLatestDeadlineMillis(nowMillis) <= nowMillis) {
+          iterator.remove();
         }
       }
-      summaries.add(
-          new GatewayReport.RegionSummary(
-              finalBelowIndex,
-              scan.totals.meteredWatts,
-              scan.totals.reportingBatteryCount,
-              scan.totals.getOutput(),
-              region.missedIndex,
-              scan.totals.belowReserveWattHours,
-              scan.totals.aboveCapacityWattHours));
+      reportSender.setProgress(region.regionIndex, openIndex, region.missedIndex);
     }
-    sentMillis = clock.getNowMillis();
-    environment.send(
-        destination,
-        new GatewayReport(
-            incarnation,
-            feedId,
-            nextSequence++,
-            appliedIndex,
-            summaries,
-            rosters,
-            results,
-            coverages));
+    if (reportSender.sendReport(appliedIndexSource.getAsLong())) {
+      isReportUrgent = false;
+    }
   }
 
   private RegionScan getScan(GatewayRegion region) {
     while (scans.size() <= region.regionIndex) {
-      scans.add(new RegionScan(regions.get(scans.size()), clock, settings.deliveryWindowMillis()));
+      scans.add(
+          new RegionScan(
+              regions.get(scans.size()), clock, settings.deliveryWindowMillis(), reportSender));
     }
     return scans.get(region.regionIndex);
   }

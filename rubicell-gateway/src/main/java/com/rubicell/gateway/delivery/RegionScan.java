@@ -1,40 +1,30 @@
 package com.rubicell.gateway.delivery;
 
-import com.rubicell.dispatch.delivery.message.PackedOffsets;
+import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.dispatch.RegionAvailability;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 
-/** Examines a gateway's sessions in one region, and holds the resulting roster and totals. */
+/** Examines a gateway's sessions in one region, and publishes the resulting roster and totals. */
 final class RegionScan {
   /** A setpoint or probe that is not answered in this time is unconfirmed, and is sent again. */
   private static final int ANSWER_TIMEOUT_MILLIS = 2000;
 
   final GatewayRegion region;
 
-  byte[] offsets = PackedOffsets.encode(new BitSet());
-  byte[] states = {};
-  ScanTotals totals = new ScanTotals();
-
-  /** The first reports that hold the latest roster and the latest new battery. */
-  long rosterSequence;
-
-  long newBatterySequence;
-
-  /** The first report that holds the coverage of {@link #totals}. */
-  long coverageSequence;
-
   private final GatewayClock clock;
   private final int windowMillis;
-  private boolean hasCoverageChanged;
+  private final ReportSender reportSender;
 
   // The full scan in progress.
   private int nextOffset;
   private ScanTotals partialTotals = new ScanTotals();
 
-  RegionScan(GatewayRegion region, GatewayClock clock, int windowMillis) {
+  RegionScan(
+      GatewayRegion region, GatewayClock clock, int windowMillis, ReportSender reportSender) {
     this.region = region;
+    this.reportSender = reportSender;
     this.clock = clock;
     this.windowMillis = windowMillis;
   }
@@ -49,9 +39,7 @@ final class RegionScan {
       int offset = region.getAttachedOffsets().nextSetBit(nextOffset);
       nextOffset = offset + 1;
       if (offset < 0) {
-        region.hasRosterChanged |= !totals.hasSameLimits(partialTotals);
-        hasCoverageChanged |= !totals.hasSameCoverage(partialTotals);
-        totals = partialTotals;
+        partialTotals.publishTo(reportSender, region.regionIndex);
         partialTotals = new ScanTotals();
         return count;
       }
@@ -65,36 +53,24 @@ final class RegionScan {
   }
 
   /**
-   * Rebuilds the roster for the report {@code sequence}. It examines only batteries that were
-   * absent or offline: in a reconnect storm every roster changes in every tick, and each session
-   * costs several cache misses.
+   * Publishes the roster. It examines only batteries that were absent or offline: in a reconnect
+   * storm every roster changes in every tick, and each session costs several cache misses.
    */
-  void updateRoster(long sequence) {
+  void updateRoster() {
     long nowMillis = clock.getNowMillis();
     BitSet rosterOffsets = region.getRosterOffsets();
-    byte[] newStates = new byte[rosterOffsets.cardinality()];
-    int offset = -1;
-    for (int row = 0; row < newStates.length; row++) {
+    int[] offsets = new int[rosterOffsets.cardinality()];
+    byte[] states = new byte[offsets.length];
+    for (int row = 0, offset = -1; row < offsets.length; row++) {
       offset = rosterOffsets.nextSetBit(offset + 1);
       if (region.stateByOffset[offset] == RegionAvailability.OFFLINE) {
         examineSession(offset, nowMillis);
       }
-      newStates[row] = region.stateByOffset[offset];
+      offsets[row] = offset;
+      states[row] = region.stateByOffset[offset];
     }
-    if (region.hasRosterChanged) {
-      offsets = PackedOffsets.encode(rosterOffsets);
-    }
-    if (region.hasRosterChanged || !Arrays.equals(newStates, states)) {
-      states = newStates;
-      rosterSequence = sequence;
-    }
-    if (region.hasNewBattery) {
-      newBatterySequence = sequence;
-    }
-    if (hasCoverageChanged) {
-      coverageSequence = sequence;
-    }
-    hasCoverageChanged = false;
+    reportSender.setRoster(
+        region.regionIndex, new OffsetValues(offsets, states), region.hasNewBattery);
     region.hasRosterChanged = false;
     region.hasNewBattery = false;
   }

@@ -1,14 +1,15 @@
 package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
-import com.rubicell.dispatch.delivery.message.PackedBitmap;
+import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The sums over the reporting sessions of one region, collected during one scan. */
 final class ScanTotals {
@@ -24,11 +25,8 @@ final class ScanTotals {
 
   private final IntArrayList limitedOffsets = new IntArrayList();
   private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
-  private final BitSet steadyOffsets = new BitSet();
-  private final BitSet overdueRows = new BitSet();
-  private final IntArrayList recentOffsets = new IntArrayList();
-  private final IntArrayList recentMeteredWatts = new IntArrayList();
-  private final IntArrayList recentDeliveredWatts = new IntArrayList();
+  private final IntArrayList steadyOffsets = new IntArrayList();
+  private final List<GatewayReport.RecentBattery> recentBatteries = new ArrayList<>();
   private long deliveredWatts;
   private long uninstructedWatts;
   private long releasedWatts;
@@ -69,12 +67,11 @@ final class ScanTotals {
     deliveredWatts += outputWatts;
     boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
     if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
-      overdueRows.set(recentOffsets.size(), isOverdue);
-      recentOffsets.add(session.offset);
-      recentMeteredWatts.add(hasReading ? session.meteredWatts : GatewayReport.Coverage.NO_READING);
-      recentDeliveredWatts.add(outputWatts);
+      int readingWatts = hasReading ? session.meteredWatts : GatewayReport.RecentBattery.NO_READING;
+      recentBatteries.add(
+          new GatewayReport.RecentBattery(session.offset, readingWatts, outputWatts, isOverdue));
     } else {
-      steadyOffsets.set(session.offset);
+      steadyOffsets.add(session.offset);
     }
     if (hasReading && session.hasKnownCommand()) {
       addResponse(session.monitor, session.readingInstructionIndex != 0);
@@ -121,28 +118,17 @@ final class ScanTotals {
             responseSeconds));
   }
 
-  GatewayReport.Limits getLimits() {
-    return new GatewayReport.Limits(limitedOffsets.toIntArray(), limits.toByteArray());
-  }
-
-  GatewayReport.Coverage createCoverage(int regionIndex) {
-    return new GatewayReport.Coverage(
-        regionIndex,
-        PackedBitmap.encode(steadyOffsets),
-        recentOffsets.toIntArray(),
-        recentMeteredWatts.toIntArray(),
-        recentDeliveredWatts.toIntArray(),
-        overdueRows.toByteArray());
-  }
-
-  boolean hasSameCoverage(ScanTotals other) {
-    return steadyOffsets.equals(other.steadyOffsets)
-        && recentOffsets.isEmpty()
-        && other.recentOffsets.isEmpty();
-  }
-
-  boolean hasSameLimits(ScanTotals other) {
-    return limitedOffsets.equals(other.limitedOffsets)
-        && Arrays.equals(limits.toByteArray(), other.limits.toByteArray());
+  void publishTo(ReportSender reportSender, int regionIndex) {
+    reportSender.setScan(
+        new GatewayReport.RegionSummary(
+            regionIndex,
+            meteredWatts,
+            reportingBatteryCount,
+            getOutput(),
+            belowReserveWattHours,
+            aboveCapacityWattHours,
+            recentBatteries),
+        new OffsetValues(limitedOffsets.toIntArray(), limits.toByteArray()),
+        steadyOffsets.toIntArray());
   }
 }

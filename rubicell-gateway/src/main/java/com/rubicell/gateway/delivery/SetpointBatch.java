@@ -5,6 +5,7 @@ import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
 import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
+import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.model.column.IntColumn;
 import java.util.Arrays;
@@ -17,9 +18,6 @@ final class SetpointBatch {
 
   /** Whether the entry stops the whole region, as a cease does. */
   final boolean isStop;
-
-  /** The first report that holds the latest results; 0 if there are none. */
-  long reportSequence;
 
   /** The offsets in {@link UnverifiedContinuations}. */
   final BitSet unverified = new BitSet();
@@ -189,20 +187,17 @@ final class SetpointBatch {
     return attemptCount > 0;
   }
 
-  /** Assigns results that have changed since the last call to the report {@code sequence}. */
-  void publishResults(long sequence) {
+  /** Passes the results on if they have changed since the last call. */
+  void publishResults(ReportSender reportSender) {
     if (hasNewResults) {
       hasNewResults = false;
-      reportSequence = sequence;
+      reportSender.addResult(
+          new GatewayReport.Result(
+              key,
+              PackedBitmap.encode(applied),
+              PackedBitmap.encode(unconfirmed),
+              PackedBitmap.encode(idle),
+              PackedBitmap.encode(continued)));
     }
-  }
-
-  GatewayReport.Result createResult() {
-    return new GatewayReport.Result(
-        key,
-        PackedBitmap.encode(applied),
-        PackedBitmap.encode(unconfirmed),
-        PackedBitmap.encode(idle),
-        PackedBitmap.encode(continued));
   }
 }

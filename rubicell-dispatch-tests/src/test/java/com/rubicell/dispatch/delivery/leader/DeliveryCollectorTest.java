@@ -3,8 +3,7 @@ package com.rubicell.dispatch.delivery.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.delivery.DeliveryCluster;
-import com.rubicell.dispatch.delivery.TestReplica;
+import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -15,35 +14,30 @@ import org.junit.jupiter.api.Test;
 class DeliveryCollectorTest {
   @Test
   void returnsTheWholeBacklogOfASilentGatewayAtOnceInBoundedEntries() {
-    TestReplica host = new DeliveryCluster(1, 1, 1).awaitLeader();
-    var ledger = new DeliveryLedger(host);
+    var collector = new DeliveryCollector();
     int deliveryCount = 400;
+    byte[] empty = {};
     for (int index = 1; index <= deliveryCount; index++) {
-      ledger.openDelivery(
-          new RegionSetpoints(
-              0,
-              index,
+      collector.updateDelivery(
+          new OpenDelivery(
+              new DeliveryKey(0, index),
               1,
-              0,
-              new int[] {0, 1_000},
-              false,
               1_000_000,
-              new byte[2],
-              new byte[0],
-              List::of),
-          0);
+              1_000,
+              false,
+              empty,
+              empty,
+              empty,
+              empty,
+              empty));
     }
-    var collector = new DeliveryCollector(host, ledger);
-    var feedState = new FeedState();
-    feedState.setAppliedEntry(1, deliveryCount);
     // These indexes precede the feed, so the gateway may have sent every setpoint: 50 MB of
     // bitmaps.
-    var feed =
-        new GatewayFeed(
-            new GatewayKey(0, 1), feedState, host, host.environment, DeliveryCluster.SETTINGS);
+    var gateway = new ReportedGateway(new GatewayKey(0, 1), deliveryCount);
 
     Set<Long> journaledIndexes = new HashSet<>();
-    for (SparseDeliveryEntry entry : collector.abandonGateways(List.of(feed))) {
+    for (SparseDeliveryEntry entry :
+        collector.createEntries(List.of(), List.of(gateway), List.of(new BitSet()), 0)) {
       assertTrue(entry.encode().length < DeliveryCollector.MAX_ENTRY_BYTES + 200_000);
       for (SparseDeliveryEntry.Region region : entry.regions()) {
         assertEquals(1_000_000, BitSet.valueOf(region.delivery().unconfirmed()).cardinality());

@@ -1,19 +1,13 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.leader.GatewayFeed.RegionRoster;
 import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
+import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Finds the differences between the gateways' rosters and the journaled availability.
@@ -23,16 +17,11 @@ import java.util.TreeMap;
  */
 final class AvailabilityCollector {
   /**
-   * Bounds the time that one tick takes on the node thread. Remaining regions wait for the next.
-   */
-  private static final int MAX_BATTERIES_PER_TICK = 300_000;
-
-  /**
    * A region's best reported states.
    *
-   * @param sharedOffsets the batteries that more than one roster lists
+   * @param rosterCounts for each offset, the number of rosters that list it
    */
-  private record MergedRosters(byte[] states, BitSet sharedOffsets) {}
+  private record MergedRosters(byte[] states, short[] rosterCounts) {}
 
   /** What becomes of a battery that no roster lists as online. */
   private enum AbsenceRule {
@@ -58,79 +47,83 @@ final class AvailabilityCollector {
     }
   }
 
-  private final DeliveryHost host;
-  private final BitSet changedRegions = new BitSet();
+  /** The regions whose journaled states are known to equal the merged ones. */
+  private final BitSet journaledRegions = new BitSet();
 
   /** Lacks the regions whose rosters must be merged again. */
-  private final Map<Integer, MergedRosters> mergedByRegion = new TreeMap<>();
+  private final Int2ObjectOpenHashMap<MergedRosters> mergedByRegion = new Int2ObjectOpenHashMap<>();
 
-  private int nextRegionIndex;
-
-  AvailabilityCollector(DeliveryHost host) {
-    this.host = host;
-    invalidateAllRegions();
-  }
-
-  void handleRosterChange(
-      int regionIndex, RegionRoster previous, RegionRoster current, Service service) {
-    changedRegions.set(regionIndex);
+  /** Call it before {@code delta} is applied to the roster of {@code gateway}. */
+  void applyDelta(OffsetValues.Delta delta, ReportedGateway gateway) {
+    int regionIndex = delta.regionIndex();
+    journaledRegions.clear(regionIndex);
     MergedRosters merged = mergedByRegion.get(regionIndex);
-    if (merged == null
-        || service != Service.NORMAL
-        || !Arrays.equals(previous.packedOffsets(), current.packedOffsets())) {
+    if (merged != null
+        && (gateway.service != Service.NORMAL
+            || !updateStates(merged, delta, gateway.getRegion(regionIndex).states))) {
       mergedByRegion.remove(regionIndex);
-      return;
-    }
-    int rowCount = current.states().length;
-    for (int row = 0; row < rowCount; row++) {
-      int equalCount =
-          Arrays.mismatch(previous.states(), row, rowCount, current.states(), row, rowCount);
-      if (equalCount < 0) {
-        return;
-      }
-      row += equalCount;
-      int offset = current.offsets()[row];
-      if (offset >= merged.states().length || merged.sharedOffsets().get(offset)) {
-        mergedByRegion.remove(regionIndex);
-        return;
-      }
-      merged.states()[offset] = current.states()[row];
     }
   }
 
   void invalidateAllRegions() {
     mergedByRegion.clear();
-    changedRegions.set(0, host.getRegionCount());
+    journaledRegions.clear();
   }
 
-  /** Returns the next changes to journal. The previous entry must have been applied. */
-  Optional<AvailabilityEntry> createEntry(Collection<GatewayFeed> feeds, boolean isNewLeader) {
-    AbsenceRule rule = selectAbsenceRule(feeds, isNewLeader);
-    List<RegionAvailability> changes = new ArrayList<>();
-    int regionCount = host.getRegionCount();
-    int comparedCount = 0;
-    for (int i = 0; i < regionCount && comparedCount < MAX_BATTERIES_PER_TICK; i++) {
-      int regionIndex = nextRegionIndex;
-      nextRegionIndex = (regionIndex + 1) % regionCount;
-      if (changedRegions.get(regionIndex)) {
-        changedRegions.set(regionIndex, rule != AbsenceRule.OFFLINE);
+  List<AvailabilityEntry> createEntries(
+      List<ReportedGateway> gateways, JournaledStates journaled, boolean isNewLeader) {
+    AbsenceRule rule = selectAbsenceRule(gateways, isNewLeader);
+    var changes = new StateChanges();
+    for (int regionIndex = 0; regionIndex < journaled.getRegionCount(); regionIndex++) {
+      if (!journaledRegions.get(regionIndex)) {
+        journaledRegions.set(regionIndex, rule == AbsenceRule.OFFLINE);
+        byte[] journaledStates = journaled.getAvailability(regionIndex);
         MergedRosters merged = mergedByRegion.get(regionIndex);
-        if (merged == null) {
-          merged = mergeRosters(regionIndex, feeds);
+        if (merged == null || merged.states().length != journaledStates.length) {
+          merged = mergeRosters(regionIndex, journaledStates.length, gateways);
           mergedByRegion.put(regionIndex, merged);
-          comparedCount += merged.states().length;
         }
-        Optional<RegionAvailability> change = findChanges(regionIndex, merged.states(), rule);
-        change.ifPresent(changes::add);
-        comparedCount += change.map(found -> found.offsets().length).orElse(0);
+        findChanges(regionIndex, merged.states(), journaledStates, rule, changes);
       }
     }
-    return changes.isEmpty() ? Optional.empty() : Optional.of(new AvailabilityEntry(changes));
+    return changes.createEntries(AvailabilityEntry::new);
   }
 
-  private static AbsenceRule selectAbsenceRule(Collection<GatewayFeed> feeds, boolean isNewLeader) {
+  /** Returns false if the result depends on another roster's state, which is not kept here. */
+  private static boolean updateStates(
+      MergedRosters merged, OffsetValues.Delta delta, OffsetValues previous) {
+    byte[] states = merged.states();
+    short[] rosterCounts = merged.rosterCounts();
+    for (int offset : delta.removedOffsets()) {
+      if (offset >= states.length || --rosterCounts[offset] > 0) {
+        return false;
+      }
+      states[offset] = RegionAvailability.OFFLINE;
+    }
+    OffsetValues changes = delta.addedOrChanged();
+    for (int row = 0; row < changes.offsets().length; row++) {
+      int offset = changes.offsets()[row];
+      if (offset >= states.length) {
+        return false;
+      } else if (!previous.containsOffset(offset)) {
+        rosterCounts[offset]++;
+        states[offset] = RegionAvailability.selectBetter(states[offset], changes.values()[row]);
+      } else if (rosterCounts[offset] == 1) {
+        states[offset] = changes.values()[row];
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static AbsenceRule selectAbsenceRule(
+      List<ReportedGateway> gateways, boolean isNewLeader) {
     List<Service> unreported =
-        feeds.stream().filter(feed -> !feed.hasReported()).map(GatewayFeed::getService).toList();
+        gateways.stream()
+            .filter(gateway -> !gateway.hasReported)
+            .map(gateway -> gateway.service)
+            .toList();
     if (unreported.contains(Service.NORMAL)) {
       return AbsenceRule.KEEP;
     }
@@ -140,39 +133,36 @@ final class AvailabilityCollector {
     return isNewLeader ? AbsenceRule.OFFLINE_UNLESS_DEPRIORITIZED : AbsenceRule.OFFLINE;
   }
 
-  private MergedRosters mergeRosters(int regionIndex, Collection<GatewayFeed> feeds) {
-    byte[] states = new byte[host.getBatteryCount(regionIndex)];
-    boolean[] isListed = new boolean[states.length];
-    BitSet sharedOffsets = new BitSet();
-    for (GatewayFeed feed : feeds) {
-      if (feed.getService() == Service.FAILED) {
+  private static MergedRosters mergeRosters(
+      int regionIndex, int batteryCount, List<ReportedGateway> gateways) {
+    byte[] states = new byte[batteryCount];
+    short[] rosterCounts = new short[batteryCount];
+    for (ReportedGateway gateway : gateways) {
+      if (gateway.service == Service.FAILED) {
         continue;
       }
-      boolean isDeprioritized = feed.getService() == Service.DEPRIORITIZED;
-      RegionRoster roster = feed.getRoster(regionIndex);
+      boolean isDeprioritized = gateway.service == Service.DEPRIORITIZED;
+      OffsetValues roster = gateway.getRegion(regionIndex).states;
       int[] offsets = roster.offsets();
-      for (int i = 0; i < offsets.length && offsets[i] < states.length; i++) {
-        int offset = offsets[i];
-        if (isListed[offset]) {
-          sharedOffsets.set(offset);
-        }
-        isListed[offset] = true;
+      for (int row = 0; row < offsets.length && offsets[row] < batteryCount; row++) {
+        int offset = offsets[row];
+        byte state = roster.values()[row];
+        rosterCounts[offset]++;
         states[offset] =
             RegionAvailability.selectBetter(
                 states[offset],
-                isDeprioritized
-                    ? RegionAvailability.markDeprioritized(roster.states()[i])
-                    : roster.states()[i]);
+                isDeprioritized ? RegionAvailability.markDeprioritized(state) : state);
       }
     }
-    return new MergedRosters(states, sharedOffsets);
+    return new MergedRosters(states, rosterCounts);
   }
 
-  private Optional<RegionAvailability> findChanges(
-      int regionIndex, byte[] states, AbsenceRule rule) {
-    byte[] journaledStates = host.getAvailability(regionIndex);
-    var offsets = new IntArrayList();
-    var changedStates = new ByteArrayOutputStream();
+  private static void findChanges(
+      int regionIndex,
+      byte[] states,
+      byte[] journaledStates,
+      AbsenceRule rule,
+      StateChanges changes) {
     for (int offset = 0; offset < states.length; offset++) {
       int equalCount =
           Arrays.mismatch(states, offset, states.length, journaledStates, offset, states.length);
@@ -185,13 +175,8 @@ final class AvailabilityCollector {
               ? rule.computeState(journaledStates[offset])
               : states[offset];
       if (state != journaledStates[offset]) {
-        offsets.add(offset);
-        changedStates.write(state);
+        changes.addChange(regionIndex, offset, state);
       }
     }
-    return offsets.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new RegionAvailability(regionIndex, offsets.toIntArray(), changedStates.toByteArray()));
   }
 }

@@ -7,32 +7,27 @@ import com.rubicell.model.dispatch.RegionDelivery;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.RecordCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the gateways' delivery results into the bitmaps that the leader journals. */
 final class DeliveryCollector {
-  /**
-   * Ticks between a change to an open delivery and its provisional record. Most deliveries close
-   * sooner.
-   */
-  private static final int PROVISIONAL_DELAY_TICKS = 10;
+  /** The time from a change to an open delivery to its provisional record. Most close sooner. */
+  private static final int PROVISIONAL_DELAY_MILLIS = 950;
 
   /**
    * A delivery closes this long after it finished even if a registered gateway has not reported.
    */
   private static final long CLOSE_TIMEOUT_MILLIS = 30_000;
 
-  /**
-   * An entry ends after this many bytes of bitmaps, and further records wait for the next tick. It
-   * is four times what a tick produces at 7,000,000 setpoints a second.
-   */
-  static final int MAX_ENTRY_BYTES = 2 << 20;
+  /** An entry ends after this many bytes, which bounds the time to append and to apply it. */
+  static final int MAX_ENTRY_BYTES = 256 << 10;
+
+  private static final long NOT_DUE = Long.MAX_VALUE;
 
   /**
    * The setpoints that deregistered {@code gateways} may have sent. They count as unconfirmed until
@@ -40,171 +35,223 @@ final class DeliveryCollector {
    */
   private record Assumption(Set<GatewayKey> gateways, BitSet offsets) {}
 
-  private static final class Bitmaps {
-    private final BitSet applied;
-    private final BitSet unconfirmed;
-    private final BitSet idle;
-    private final BitSet continued;
+  /** Takes no memory while it is empty, as most bitmaps of unconfirmed setpoints stay. */
+  private static final class OffsetBitmap {
+    private final int wordCount;
+    private long[] words;
+
+    OffsetBitmap(byte[] journaledBitmap, int offsetCount) {
+      wordCount = Math.ceilDiv(offsetCount, Long.SIZE);
+      words = BitSet.valueOf(journaledBitmap).toLongArray();
+    }
+
+    void addOffsets(byte[] packedBitmap) {
+      if (packedBitmap.length > 0) {
+        words = words.length == wordCount ? words : Arrays.copyOf(words, wordCount);
+        PackedBitmap.addToBitmap(packedBitmap, words);
+      }
+    }
+
+    BitSet toBitSet() {
+      return BitSet.valueOf(words);
+    }
+  }
+
+  /** The outcomes of one delivery that earlier leaders journaled or gateways have reported. */
+  private static final class Outcomes {
+    private final long setpointIndex;
+    private final OffsetBitmap applied;
+    private final OffsetBitmap unconfirmed;
+    private final OffsetBitmap idle;
+    private final OffsetBitmap continued;
     private final List<Assumption> assumptions = new ArrayList<>();
-    private long dueTick = Long.MAX_VALUE;
+    private OpenDelivery delivery;
+    private long dueMillis = NOT_DUE;
 
-    private Bitmaps(OpenDelivery delivery) {
-      applied = BitSet.valueOf(delivery.applied());
-      unconfirmed = BitSet.valueOf(delivery.unconfirmed());
-      idle = BitSet.valueOf(delivery.idle());
-      continued = BitSet.valueOf(delivery.continued());
+    private Outcomes(OpenDelivery delivery) {
+      this.delivery = delivery;
+      setpointIndex = delivery.key().setpointIndex();
+      applied = new OffsetBitmap(delivery.applied(), delivery.batteryCount());
+      unconfirmed = new OffsetBitmap(delivery.unconfirmed(), delivery.batteryCount());
+      idle = new OffsetBitmap(delivery.idle(), delivery.batteryCount());
+      continued = new OffsetBitmap(delivery.continued(), delivery.batteryCount());
     }
   }
 
-  private static final class RecordList {
-    private final List<SparseDeliveryEntry.Region> records = new ArrayList<>();
-    private long byteCount;
+  private static final class Region {
+    /** By ascending index. */
+    private final List<Outcomes> openDeliveries = new ArrayList<>();
 
-    void addRecord(SparseDeliveryEntry.Region record) {
-      records.add(record);
-      byteCount += RecordCodec.of(SparseDeliveryEntry.Region.class).computeSize(record);
-    }
-
-    boolean isFull() {
-      return byteCount >= MAX_ENTRY_BYTES;
-    }
-
-    Optional<SparseDeliveryEntry> createEntry() {
-      return records.isEmpty() ? Optional.empty() : Optional.of(new SparseDeliveryEntry(records));
-    }
+    private long latestIndex;
   }
 
-  private final DeliveryHost host;
-  private final DeliveryLedger ledger;
-  private final Map<DeliveryKey, Bitmaps> bitmapsByKey = new TreeMap<>();
-  private long tickCount;
+  private final List<Region> regions = new ArrayList<>();
 
-  DeliveryCollector(DeliveryHost host, DeliveryLedger ledger) {
-    this.host = host;
-    this.ledger = ledger;
+  /** The journal time of the last {@link #createEntries}, or 0 before the first. */
+  private long timeMillis;
+
+  /** Adds a new delivery, or updates one that is still open here. */
+  void updateDelivery(OpenDelivery delivery) {
+    while (regions.size() <= delivery.key().regionIndex()) {
+      regions.add(new Region());
+    }
+    Region region = regions.get(delivery.key().regionIndex());
+    Outcomes outcomes = findOutcomes(delivery.key());
+    if (outcomes != null) {
+      outcomes.delivery = delivery;
+    } else if (delivery.key().setpointIndex() > region.latestIndex) {
+      region.latestIndex = delivery.key().setpointIndex();
+      region.openDeliveries.add(new Outcomes(delivery));
+    }
   }
 
   void addResult(GatewayReport.Result result) {
-    OpenDelivery delivery = ledger.findDelivery(result.key());
-    if (delivery != null) {
-      Bitmaps bitmaps = getBitmaps(delivery);
-      PackedBitmap.addToBitmap(result.appliedOffsets(), delivery.batteryCount(), bitmaps.applied);
-      PackedBitmap.addToBitmap(
-          result.unconfirmedOffsets(), delivery.batteryCount(), bitmaps.unconfirmed);
-      PackedBitmap.addToBitmap(result.idleOffsets(), delivery.batteryCount(), bitmaps.idle);
-      PackedBitmap.addToBitmap(
-          result.continuedOffsets(), delivery.batteryCount(), bitmaps.continued);
-      scheduleRecord(bitmaps);
+    Outcomes outcomes = findOutcomes(result.key());
+    if (outcomes != null) {
+      outcomes.applied.addOffsets(result.appliedOffsets());
+      outcomes.unconfirmed.addOffsets(result.unconfirmedOffsets());
+      outcomes.idle.addOffsets(result.idleOffsets());
+      outcomes.continued.addOffsets(result.continuedOffsets());
+      scheduleRecord(outcomes);
+    }
+  }
+
+  void withdrawAssumptions(GatewayKey key) {
+    for (Region region : regions) {
+      for (Outcomes outcomes : region.openDeliveries) {
+        outcomes.assumptions.forEach(assumption -> assumption.gateways().remove(key));
+        if (outcomes.assumptions.removeIf(assumption -> assumption.gateways().isEmpty())) {
+          scheduleRecord(outcomes);
+        }
+      }
     }
   }
 
   /**
-   * Marks every setpoint that {@code silentFeeds} may have sent without reporting it as
-   * unconfirmed, and returns entries with all that is not yet journaled. That includes what they
-   * did report, because a later leader will not wait for them to repeat it.
+   * Returns the records that are due. Every setpoint that {@code silentGateways} may have sent
+   * without reporting it becomes unconfirmed. All that they did report is then due too, because a
+   * later leader will not wait for them to repeat it.
    */
-  List<SparseDeliveryEntry> abandonGateways(List<GatewayFeed> silentFeeds) {
-    var recipients = new PossibleRecipients(silentFeeds);
+  List<SparseDeliveryEntry> createEntries(
+      List<ReportedGateway> activeGateways,
+      List<ReportedGateway> silentGateways,
+      List<BitSet> reachableOffsets,
+      long journalTimeMillis) {
+    timeMillis = journalTimeMillis;
+    if (!silentGateways.isEmpty()) {
+      abandonGateways(silentGateways);
+    }
+    var recipients = new PossibleRecipients(activeGateways);
+    List<SparseDeliveryEntry.Region> records = new ArrayList<>();
+    for (Region region : regions) {
+      for (var iterator = region.openDeliveries.iterator(); iterator.hasNext(); ) {
+        Outcomes outcomes = iterator.next();
+        OpenDelivery delivery = outcomes.delivery;
+        long finishedMillis = journalTimeMillis - delivery.finishMillis();
+        boolean isFinal = finishedMillis >= 0 && hasFinalResults(activeGateways, delivery.key());
+        if (isFinal || finishedMillis >= CLOSE_TIMEOUT_MILLIS) {
+          records.add(
+              createRecord(
+                  outcomes,
+                  isFinal ? new BitSet() : recipients.findOffsets(delivery),
+                  delivery.isSuperseded()
+                      ? reachableOffsets.get(delivery.key().regionIndex())
+                      : new BitSet(),
+                  /* isClosed= */ true));
+          iterator.remove();
+        } else if (outcomes.dueMillis <= journalTimeMillis) {
+          records.add(createRecord(outcomes, new BitSet(), new BitSet(), /* isClosed= */ false));
+        }
+      }
+    }
+    return groupRecords(records);
+  }
+
+  private void abandonGateways(List<ReportedGateway> silentGateways) {
+    var recipients = new PossibleRecipients(silentGateways);
     var keys = new TreeSet<GatewayKey>();
-    silentFeeds.forEach(feed -> keys.add(feed.key));
-    List<SparseDeliveryEntry> entries = new ArrayList<>();
-    var records = new RecordList();
-    for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
-      Bitmaps bitmaps = getBitmaps(delivery);
-      BitSet offsets = recipients.findOffsets(delivery);
-      offsets.andNot(bitmaps.applied);
-      if (!offsets.isEmpty()) {
-        bitmaps.assumptions.add(new Assumption(new TreeSet<>(keys), offsets));
-      }
-      if (!offsets.isEmpty() || bitmaps.dueTick != Long.MAX_VALUE) {
-        records.addRecord(createRecord(delivery, false));
-      }
-      if (records.isFull()) {
-        records.createEntry().ifPresent(entries::add);
-        records = new RecordList();
-      }
-    }
-    records.createEntry().ifPresent(entries::add);
-    return entries;
-  }
-
-  /** Call it once the gateway's registration is applied. Every leader then awaits its results. */
-  void withdrawAssumptions(GatewayKey key) {
-    for (Bitmaps bitmaps : bitmapsByKey.values()) {
-      bitmaps.assumptions.forEach(assumption -> assumption.gateways().remove(key));
-      if (bitmaps.assumptions.removeIf(assumption -> assumption.gateways().isEmpty())) {
-        scheduleRecord(bitmaps);
+    silentGateways.forEach(gateway -> keys.add(gateway.key));
+    for (Region region : regions) {
+      for (Outcomes outcomes : region.openDeliveries) {
+        BitSet offsets = recipients.findOffsets(outcomes.delivery);
+        offsets.andNot(outcomes.applied.toBitSet());
+        if (!offsets.isEmpty()) {
+          outcomes.assumptions.add(new Assumption(new TreeSet<>(keys), offsets));
+        }
+        if (!offsets.isEmpty() || outcomes.dueMillis != NOT_DUE) {
+          outcomes.dueMillis = timeMillis;
+        }
       }
     }
   }
 
-  /** Returns the records that are due in this tick. The previous entry must have been applied. */
-  Optional<SparseDeliveryEntry> createEntry(List<GatewayFeed> activeFeeds, long journalTimeMillis) {
-    tickCount++;
-    var recipients = new PossibleRecipients(activeFeeds);
-    var records = new RecordList();
-    for (OpenDelivery delivery : ledger.getOpenDeliveries()) {
-      if (records.isFull()) {
-        break;
-      }
-      long finishedMillis = journalTimeMillis - delivery.finishMillis();
-      if (finishedMillis >= CLOSE_TIMEOUT_MILLIS
-          || (finishedMillis >= 0
-              && activeFeeds.stream().allMatch(feed -> feed.hasFinalResult(delivery.key())))) {
-        getBitmaps(delivery).unconfirmed.or(recipients.findOffsets(delivery));
-        records.addRecord(createRecord(delivery, true));
-        bitmapsByKey.remove(delivery.key());
-      } else if (getBitmaps(delivery).dueTick <= tickCount) {
-        records.addRecord(createRecord(delivery, false));
+  private static boolean hasFinalResults(List<ReportedGateway> gateways, DeliveryKey key) {
+    for (ReportedGateway gateway : gateways) {
+      if (!gateway.hasFinalResult(key)) {
+        return false;
       }
     }
-    return records.createEntry();
+    return true;
   }
 
-  private void scheduleRecord(Bitmaps bitmaps) {
-    bitmaps.dueTick = Math.min(bitmaps.dueTick, tickCount + PROVISIONAL_DELAY_TICKS);
+  private void scheduleRecord(Outcomes outcomes) {
+    outcomes.dueMillis = Math.min(outcomes.dueMillis, timeMillis + PROVISIONAL_DELAY_MILLIS);
   }
 
-  private SparseDeliveryEntry.Region createRecord(OpenDelivery delivery, boolean isClosed) {
-    Bitmaps bitmaps = getBitmaps(delivery);
-    bitmaps.dueTick = Long.MAX_VALUE;
-
-    BitSet superseded = new BitSet();
-    if (isClosed && delivery.isSuperseded()) {
-      superseded =
-          host.getReachableOffsets(delivery.key().regionIndex()).get(0, delivery.batteryCount());
-    }
-    BitSet unconfirmed = bitmaps.unconfirmed;
-    BitSet continued = bitmaps.continued;
-    BitSet idle = bitmaps.idle;
-    if (!bitmaps.assumptions.isEmpty()) {
-      // The reported outcomes must outlast an assumption.
-      unconfirmed = (BitSet) unconfirmed.clone();
-      continued = (BitSet) continued.clone();
-      idle = (BitSet) idle.clone();
-      for (Assumption assumption : bitmaps.assumptions) {
-        unconfirmed.or(assumption.offsets());
-      }
-    }
+  /** {@code unconfirmed} holds the offsets that are so in addition to the reported ones. */
+  private static SparseDeliveryEntry.Region createRecord(
+      Outcomes outcomes, BitSet unconfirmed, BitSet supersededOffsets, boolean isClosed) {
+    outcomes.dueMillis = NOT_DUE;
+    OpenDelivery delivery = outcomes.delivery;
+    BitSet applied = outcomes.applied.toBitSet();
+    BitSet continued = outcomes.continued.toBitSet();
+    BitSet idle = outcomes.idle.toBitSet();
+    var superseded = (BitSet) supersededOffsets.clone();
+    unconfirmed.or(outcomes.unconfirmed.toBitSet());
+    outcomes.assumptions.forEach(assumption -> unconfirmed.or(assumption.offsets()));
     // A battery with several outcomes, from two gateways or two attempts, has the first in this
     // order.
     BitSet decided = new BitSet();
-    for (BitSet outcome : List.of(bitmaps.applied, unconfirmed, continued, idle, superseded)) {
+    for (BitSet outcome : List.of(applied, unconfirmed, continued, idle, superseded)) {
+      outcome.clear(delivery.batteryCount(), Integer.MAX_VALUE);
       outcome.andNot(decided);
       decided.or(outcome);
     }
     var record =
         new RegionDelivery(
-            delivery.key().setpointIndex(),
+            outcomes.setpointIndex,
             delivery.key().regionIndex(),
             isClosed,
-            bitmaps.applied.toByteArray(),
+            applied.toByteArray(),
             unconfirmed.toByteArray(),
             superseded.toByteArray());
     return new SparseDeliveryEntry.Region(record, idle.toByteArray(), continued.toByteArray());
   }
 
-  private Bitmaps getBitmaps(OpenDelivery delivery) {
-    return bitmapsByKey.computeIfAbsent(delivery.key(), _ -> new Bitmaps(delivery));
+  private static List<SparseDeliveryEntry> groupRecords(List<SparseDeliveryEntry.Region> records) {
+    List<SparseDeliveryEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (int start = 0, end = 1; end <= records.size(); end++) {
+      byteCount +=
+          RecordCodec.of(SparseDeliveryEntry.Region.class).computeSize(records.get(end - 1));
+      if (byteCount >= MAX_ENTRY_BYTES || end == records.size()) {
+        entries.add(new SparseDeliveryEntry(records.subList(start, end)));
+        start = end;
+        byteCount = 0;
+      }
+    }
+    return entries;
+  }
+
+  private @Nullable Outcomes findOutcomes(DeliveryKey key) {
+    if (key.regionIndex() < regions.size()) {
+      List<Outcomes> openDeliveries = regions.get(key.regionIndex()).openDeliveries;
+      for (int i = openDeliveries.size() - 1; i >= 0; i--) {
+        if (openDeliveries.get(i).setpointIndex == key.setpointIndex()) {
+          return openDeliveries.get(i);
+        }
+      }
+    }
+    return null;
   }
 }

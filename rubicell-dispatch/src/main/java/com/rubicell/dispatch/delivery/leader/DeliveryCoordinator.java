@@ -73,14 +73,15 @@ public final class DeliveryCoordinator {
 
   public void endEntry() {
     if (leader != null) {
-      leader.sendConfirmedGrants();
+      leader.handleEntryApplied();
     }
   }
 
   /** Replaces a region's setpoints with those of the entry being applied. */
   public void setCurrentSetpoints(RegionSetpoints setpoints) {
     feedState.setCurrentSetpoints(setpoints);
-    ledger.openDelivery(setpoints, entryTimeMillis);
+    ledger.openDelivery(
+        setpoints, entryTimeMillis, leader == null ? _ -> {} : leader::handleDeliveryChange);
     scheduleUpdates();
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** The committed setpoints whose outcomes are not yet final. Identical on every replica. */
 final class DeliveryLedger {
@@ -29,17 +29,19 @@ final class DeliveryLedger {
 
   /**
    * Opens the delivery of {@code setpoints}, which supersede the region's previous ones at {@code
-   * timeMillis}.
+   * timeMillis}. {@code listener} gets the superseded delivery and the new one.
    */
-  void openDelivery(RegionSetpoints setpoints, long timeMillis) {
+  void openDelivery(RegionSetpoints setpoints, long timeMillis, Consumer<OpenDelivery> listener) {
     DeliveryKey key = new DeliveryKey(setpoints.regionIndex(), setpoints.setpointIndex());
     Map.Entry<DeliveryKey, OpenDelivery> lower = deliveries.lowerEntry(key);
     if (lower != null
         && lower.getKey().regionIndex() == key.regionIndex()
         && timeMillis < lower.getValue().finishMillis()) {
-      putDelivery(lower.getValue().supersedeAt(timeMillis));
+      OpenDelivery superseded = lower.getValue().supersedeAt(timeMillis);
+      putDelivery(superseded);
+      listener.accept(superseded);
     }
-    putDelivery(
+    var opened =
         new OpenDelivery(
             key,
             setpoints.instructionIndex(),
@@ -50,7 +52,9 @@ final class DeliveryLedger {
             EMPTY_BITMAP,
             EMPTY_BITMAP,
             EMPTY_BITMAP,
-            EMPTY_BITMAP));
+            EMPTY_BITMAP);
+    putDelivery(opened);
+    listener.accept(opened);
   }
 
   void applyDelivery(SparseDeliveryEntry.Region region) {
@@ -115,10 +119,6 @@ final class DeliveryLedger {
       indexes[key.regionIndex()] = key.setpointIndex();
     }
     return indexes;
-  }
-
-  @Nullable OpenDelivery findDelivery(DeliveryKey key) {
-    return deliveries.get(key);
   }
 
   List<OpenDelivery> getOpenDeliveries() {

@@ -5,14 +5,13 @@ import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The committed state that gateways follow, with the index at which each part last changed. */
 public final class FeedState {
@@ -23,7 +22,11 @@ public final class FeedState {
 
   private record BatteryChange(long index, int[] batteryIndexes, boolean isDeparture) {}
 
-  private final NavigableMap<Integer, RegionSetpoints> setpointsByRegion = new TreeMap<>();
+  private final List<@Nullable RegionSetpoints> setpointsByRegion = new ArrayList<>();
+
+  /** Most gateways get the same updates, and share their list. */
+  private final Map<Long, List<RegionSetpoints>> setpointsAfterIndex = new TreeMap<>();
+
   private final ArrayDeque<BatteryChange> fleetChanges = new ArrayDeque<>();
 
   /** The enrolments of the latest changes at {@link #appliedIndex}, which all gateways get. */
@@ -52,15 +55,33 @@ public final class FeedState {
   }
 
   /**
-   * Returns the setpoints of entries after {@code index}, and those of {@code requestedRegions}.
+   * Returns the setpoints of entries after {@code index}, and those of the ascending {@code
+   * requestedRegions}. The list is never modified.
    */
-  List<RegionSetpoints> listSetpoints(long index, BitSet requestedRegions) {
+  List<RegionSetpoints> listSetpoints(long index, int[] requestedRegions) {
+    if (requestedRegions.length > 0) {
+      return selectSetpoints(index, requestedRegions);
+    }
+    return index >= lastSetpointIndex
+        ? List.of()
+        : setpointsAfterIndex.computeIfAbsent(index, _ -> selectSetpoints(index, requestedRegions));
+  }
+
+  private List<RegionSetpoints> selectSetpoints(long index, int[] requestedRegions) {
     List<RegionSetpoints> selected = new ArrayList<>();
-    if (index < lastSetpointIndex || !requestedRegions.isEmpty()) {
-      for (RegionSetpoints setpoints : setpointsByRegion.values()) {
-        if (setpoints.setpointIndex() > index || requestedRegions.get(setpoints.regionIndex())) {
-          selected.add(setpoints);
-        }
+    int requestIndex = 0;
+    for (RegionSetpoints setpoints : setpointsByRegion) {
+      if (setpoints == null) {
+        continue;
+      }
+      while (requestIndex < requestedRegions.length
+          && requestedRegions[requestIndex] < setpoints.regionIndex()) {
+        requestIndex++;
+      }
+      if (setpoints.setpointIndex() > index
+          || (requestIndex < requestedRegions.length
+              && requestedRegions[requestIndex] == setpoints.regionIndex())) {
+        selected.add(setpoints);
       }
     }
     return selected;
@@ -68,7 +89,11 @@ public final class FeedState {
 
   void setCurrentSetpoints(RegionSetpoints setpoints) {
     lastSetpointIndex = Math.max(lastSetpointIndex, setpoints.setpointIndex());
-    setpointsByRegion.put(setpoints.regionIndex(), setpoints);
+    while (setpointsByRegion.size() <= setpoints.regionIndex()) {
+      setpointsByRegion.add(null);
+    }
+    setpointsByRegion.set(setpoints.regionIndex(), setpoints);
+    setpointsAfterIndex.clear();
   }
 
   public long getFleetChangeIndex() {
@@ -127,6 +152,7 @@ public final class FeedState {
     discardedChangeIndex = snapshot.fleetChangeIndex();
     fleetChanges.clear();
     setpointsByRegion.clear();
+    setpointsAfterIndex.clear();
     currentSetpoints.forEach(this::setCurrentSetpoints);
   }
 }

@@ -1,24 +1,14 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
-import com.rubicell.dispatch.delivery.message.PackedBitmap;
-import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
-import com.rubicell.dispatch.delivery.message.RegionOutput;
-import com.rubicell.model.column.ColumnSelector;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** What the leader knows about one gateway incarnation, and the updates that it builds for it. */
@@ -39,23 +29,16 @@ final class GatewayFeed {
     FAILED
   }
 
-  /** The gateway's batteries in one region, by ascending offset. */
-  record RegionRoster(byte[] packedOffsets, int[] offsets, byte[] states) {}
-
-  /**
-   * The union of a region's earlier rosters, which were in use up to the entry {@code lastIndex}.
-   */
-  private record FormerRosters(BitSet offsets, long lastIndex) {}
-
-  record RegionCoverage(BitSet steadyOffsets, GatewayReport.Coverage report) {}
+  private static final int[] NO_REGIONS = {};
 
   /** A gateway reports ten times a second. */
   private static final int MAX_SUMMARY_AGE_MILLIS = 2000;
 
-  private static final RegionRoster EMPTY_ROSTER =
-      new RegionRoster(PackedOffsets.encode(new BitSet()), new int[0], new byte[0]);
+  /** A gateway keeps its results for a later leader until a receipt says that they are closed. */
+  private static final int CLOSURE_INTERVAL_REPORTS = 5;
 
   final GatewayKey key;
+  final long feedId;
   Registration registration = Registration.DEREGISTERED;
 
   /**
@@ -65,20 +48,15 @@ final class GatewayFeed {
   int silentTickCount;
 
   /** Travels with the next update, which is at the latest the next grant. */
-  Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
+  private Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
 
   private final OutageDetector usableGrants;
   private final OutageDetector promptGrants;
   private final int windowMillis;
-  private final long feedId;
   private final FeedState state;
   private final DeliveryHost host;
-
   private final Environment environment;
-  private final Int2ObjectOpenHashMap<RegionRoster> rosters = new Int2ObjectOpenHashMap<>();
-  private final Map<Integer, FormerRosters> formerRosters = new TreeMap<>();
-  private final Map<Integer, GatewayReport.Limits> limitsByRegion = new TreeMap<>();
-  private final Map<Integer, RegionCoverage> coverageByRegion = new TreeMap<>();
+  private List<RegionRoster> rosters = List.of();
   private long summaryAgeMillis;
   private int grantAgeMillis = Integer.MAX_VALUE;
   private boolean hasFailed;
@@ -88,8 +66,7 @@ final class GatewayFeed {
   private long acknowledgedIndex;
   private long updateSequence;
   private long reportSequence;
-  private long reportedIndex;
-  private List<GatewayReport.RegionSummary> summaries = List.of();
+  private boolean isReportOnWorker;
 
   GatewayFeed(
       GatewayKey key,
@@ -130,12 +107,13 @@ final class GatewayFeed {
   }
 
   /**
-   * Returns whether the tick has changed {@link #getService}.
+   * Returns whether the tick has changed {@link #getService} or {@link #hasRecentSummaries}.
    *
    * @param deprioritizationMillis the length of an outage from which the service has failed
    */
   boolean recordTick(int tickMillis, int deprioritizationMillis) {
     Service previous = getService();
+    boolean hadRecentSummaries = hasRecentSummaries();
     silentTickCount++;
     summaryAgeMillis += tickMillis;
     usableGrants.advanceTime(tickMillis);
@@ -145,7 +123,7 @@ final class GatewayFeed {
             && (hasFailed
                 || (usableGrants.isTimedOut()
                     && usableGrants.getOutageMillis() >= deprioritizationMillis));
-    return getService() != previous;
+    return getService() != previous || hasRecentSummaries() != hadRecentSummaries;
   }
 
   Service getService() {
@@ -155,80 +133,52 @@ final class GatewayFeed {
     return promptGrants.hasOutage() ? Service.DEPRIORITIZED : Service.NORMAL;
   }
 
-  /** Stores the report's rosters and summaries, or returns false if it is outdated. */
-  boolean acceptReport(GatewayReport report, AvailabilityCollector availability) {
-    if (report.feedId() != feedId || report.sequence() <= reportSequence) {
+  /** Returns whether {@code report} is the next one. It then needs {@link #finishReport}. */
+  boolean acceptReport(GatewayReport report) {
+    if (report.feedId() != feedId || report.sequence() != reportSequence + 1) {
       return false;
     }
-    reportSequence = report.sequence();
-    reportedIndex = report.appliedIndex();
-    summaries = report.regions();
+    reportSequence++;
     summaryAgeMillis = 0;
-    for (GatewayReport.Coverage coverage : report.coverages()) {
-      var steadyOffsets = new BitSet();
-      PackedBitmap.addToBitmap(
-          coverage.steadyOffsets(), host.getBatteryCount(coverage.regionIndex()), steadyOffsets);
-      coverageByRegion.put(coverage.regionIndex(), new RegionCoverage(steadyOffsets, coverage));
-    }
-    formerRosters
-        .entrySet()
-        .removeIf(
-            entry -> hasFinalResult(new DeliveryKey(entry.getKey(), entry.getValue().lastIndex())));
-    for (GatewayReport.Roster roster : report.rosters()) {
-      RegionRoster previous = getRoster(roster.regionIndex());
-      replaceRoster(roster);
-      limitsByRegion.put(roster.regionIndex(), roster.limits());
-      availability.handleRosterChange(
-          roster.regionIndex(), previous, getRoster(roster.regionIndex()), getService());
-    }
+    isReportOnWorker = true;
     return true;
   }
 
-  /** Adds the batteries outside the present roster that may have had the delivery's setpoints. */
-  void addFormerRecipients(OpenDelivery delivery, BitSet offsets) {
-    DeliveryKey key = delivery.key();
-    FormerRosters former = formerRosters.get(key.regionIndex());
-    if (key.setpointIndex() <= feedId) {
-      // An earlier leader may have sent the setpoints, for rosters that this one has never seen.
-      offsets.set(0, delivery.batteryCount());
-    } else if (former != null && key.setpointIndex() <= former.lastIndex()) {
-      offsets.or(former.offsets());
-    }
+  /** Takes the rosters after the accepted report, and returns how many batteries they gained. */
+  int finishReport(ReportAggregator.GatewayRosters result) {
+    int growth = reportSequence > 1 ? result.batteryCount() - batteryCount : 0;
+    isReportOnWorker = false;
+    rosters = result.rosters();
+    batteryCount = result.batteryCount();
+    return growth;
   }
 
-  /** Returns whether the rosters are known. The first report to a leader holds all of them. */
-  boolean hasReported() {
-    return reportSequence > 0;
+  /**
+   * Acknowledges {@code report} if it is the last one and is finished. The setpoints that it
+   * requests travel with the receipt, so the gateway repeats the report if they are lost.
+   */
+  void sendReceipt(GatewayReport report, Supplier<long[]> closedBelowByRegion) {
+    if (report.feedId() != feedId || report.sequence() != reportSequence || isReportOnWorker) {
+      return;
+    }
+    unsentReceipt =
+        Optional.of(
+            new GatewayUpdate.ReportReceipt(
+                reportSequence,
+                reportSequence % CLOSURE_INTERVAL_REPORTS == 0
+                    ? closedBelowByRegion.get()
+                    : new long[0]));
+    if (report.requestedRegionIndexes().length > 0) {
+      sendUpdate(report.requestedRegionIndexes(), Optional.empty());
+    }
   }
 
   int getBatteryCount() {
     return batteryCount;
   }
 
-  RegionRoster getRoster(int regionIndex) {
-    return rosters.getOrDefault(regionIndex, EMPTY_ROSTER);
-  }
-
-  GatewayReport.Limits getLimits(int regionIndex) {
-    return limitsByRegion.getOrDefault(regionIndex, GatewayReport.Limits.NONE);
-  }
-
-  GatewayReport.RegionSummary getSummary(int regionIndex) {
-    return regionIndex < summaries.size()
-        ? summaries.get(regionIndex)
-        : new GatewayReport.RegionSummary(reportedIndex + 1, 0, 0, RegionOutput.ZERO, 0, 0, 0);
-  }
-
   boolean hasRecentSummaries() {
     return summaryAgeMillis <= MAX_SUMMARY_AGE_MILLIS;
-  }
-
-  Optional<RegionCoverage> findCoverage(int regionIndex) {
-    return Optional.ofNullable(coverageByRegion.get(regionIndex));
-  }
-
-  boolean hasFinalResult(DeliveryKey delivery) {
-    return delivery.setpointIndex() < getSummary(delivery.regionIndex()).finalBelowIndex();
   }
 
   boolean isBehind() {
@@ -269,22 +219,22 @@ final class GatewayFeed {
               Optional.empty());
       environment.sendDeferred(key.getNodeId(), () -> update);
     } else {
-      sendUpdate(new BitSet(), Optional.of(grant));
+      sendUpdate(NO_REGIONS, Optional.of(grant));
       grantedIndex = sentIndex;
     }
   }
 
+  void sendUpdate() {
+    sendUpdate(NO_REGIONS, Optional.empty());
+  }
+
   /** Sends the next update, which also repeats the setpoints of {@code requestedRegions}. */
-  void sendUpdate(BitSet requestedRegions, Optional<GatewayUpdate.Grant> grant) {
+  private void sendUpdate(int[] requestedRegions, Optional<GatewayUpdate.Grant> grant) {
     long previousIndex = sentIndex;
     long index = state.getAppliedIndex();
     long sequence = ++updateSequence;
-    List<Supplier<RegionFeed>> regions = new ArrayList<>();
-    for (RegionSetpoints setpoints : state.listSetpoints(previousIndex, requestedRegions)) {
-      RegionRoster roster = getRoster(setpoints.regionIndex());
-      regions.add(() -> selectSetpoints(setpoints, roster));
-    }
-
+    List<RegionSetpoints> setpoints = state.listSetpoints(previousIndex, requestedRegions);
+    List<RegionRoster> currentRosters = rosters;
     Optional<GatewayUpdate.EnrolmentChanges> changes =
         state.findEnrolmentChangesAfter(previousIndex, host);
     Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
@@ -299,57 +249,20 @@ final class GatewayFeed {
                 sequence,
                 previousIndex,
                 index,
-                regions.stream().map(Supplier::get).toList(),
+                selectSetpoints(setpoints, currentRosters),
                 changes,
                 grant,
                 receipt));
   }
 
-  private void replaceRoster(GatewayReport.Roster roster) {
-    int regionIndex = roster.regionIndex();
-    RegionRoster previous = getRoster(regionIndex);
-    int[] offsets = previous.offsets();
-    if (!Arrays.equals(previous.packedOffsets(), roster.offsets())) {
-      FormerRosters former = formerRosters.get(regionIndex);
-      BitSet formerOffsets = former == null ? new BitSet() : former.offsets();
-      Arrays.stream(offsets).forEach(formerOffsets::set);
-      formerRosters.put(regionIndex, new FormerRosters(formerOffsets, state.getAppliedIndex()));
-      offsets = PackedOffsets.decode(roster.offsets());
+  private static List<RegionFeed> selectSetpoints(
+      List<RegionSetpoints> setpoints, List<RegionRoster> rosters) {
+    List<RegionFeed> feeds = new ArrayList<>(setpoints.size());
+    for (RegionSetpoints region : setpoints) {
+      int index = region.regionIndex();
+      RegionRoster roster = index < rosters.size() ? rosters.get(index) : RegionRoster.EMPTY;
+      feeds.add(roster.selectSetpoints(region));
     }
-    batteryCount += offsets.length - previous.offsets().length;
-    rosters.put(regionIndex, new RegionRoster(roster.offsets(), offsets, roster.states()));
-  }
-
-  private static RegionFeed selectSetpoints(RegionSetpoints setpoints, RegionRoster roster) {
-    int[] offsets = roster.offsets();
-    int position = Arrays.binarySearch(offsets, setpoints.batteryCount());
-    int selectedCount = position >= 0 ? position : -position - 1;
-    List<byte[]> columns = new ArrayList<>();
-    if (selectedCount > 0) {
-      for (ColumnSelector column : setpoints.columns().get()) {
-        columns.add(column.encodeSubset(offsets, selectedCount));
-      }
-    }
-    return new RegionFeed(
-        new DeliveryKey(setpoints.regionIndex(), setpoints.setpointIndex()),
-        setpoints.instructionIndex(),
-        setpoints.startMillis(),
-        setpoints.pointOffsetsMillis(),
-        setpoints.isStop(),
-        roster.packedOffsets(),
-        columns,
-        setpoints.columnIndexByPoint(),
-        selectBits(setpoints.heldOffsets(), offsets));
-  }
-
-  /** Returns a bitmap of the bits of {@code bitmap} at the ascending {@code offsets}. */
-  private static byte[] selectBits(byte[] bitmap, int[] offsets) {
-    var rows = new BitSet();
-    for (int row = 0; row < offsets.length && offsets[row] / Byte.SIZE < bitmap.length; row++) {
-      if ((bitmap[offsets[row] / Byte.SIZE] >> (offsets[row] % Byte.SIZE) & 1) != 0) {
-        rows.set(row);
-      }
-    }
-    return rows.toByteArray();
+    return feeds;
   }
 }

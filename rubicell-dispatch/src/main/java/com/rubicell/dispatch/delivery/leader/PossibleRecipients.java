@@ -10,17 +10,17 @@ import java.util.List;
  * reads each roster at most once, however many deliveries are open.
  */
 final class PossibleRecipients {
-  private final List<GatewayFeed> feeds;
+  private final List<ReportedGateway> gateways;
 
-  /** The union of the rosters of {@link #addedFeeds} in the region {@link #regionIndex}. */
+  /** The union of the rosters of {@link #addedGateways} in the region {@link #regionIndex}. */
   private final BitSet rosterOffsets = new BitSet();
 
-  private final List<GatewayFeed> addedFeeds = new ArrayList<>();
-  private final List<GatewayFeed> remainingFeeds = new ArrayList<>();
+  private final List<ReportedGateway> addedGateways = new ArrayList<>();
+  private final List<ReportedGateway> remainingGateways = new ArrayList<>();
   private int regionIndex = -1;
 
-  PossibleRecipients(List<GatewayFeed> feeds) {
-    this.feeds = feeds;
+  PossibleRecipients(List<ReportedGateway> gateways) {
+    this.gateways = gateways;
   }
 
   /**
@@ -32,22 +32,22 @@ final class PossibleRecipients {
     if (key.regionIndex() != regionIndex) {
       regionIndex = key.regionIndex();
       rosterOffsets.clear();
-      addedFeeds.clear();
-      remainingFeeds.clear();
-      remainingFeeds.addAll(feeds);
+      addedGateways.clear();
+      remainingGateways.clear();
+      remainingGateways.addAll(gateways);
     }
-    for (var iterator = remainingFeeds.iterator(); iterator.hasNext(); ) {
-      GatewayFeed feed = iterator.next();
-      if (!feed.hasFinalResult(key)) {
+    for (var iterator = remainingGateways.iterator(); iterator.hasNext(); ) {
+      ReportedGateway gateway = iterator.next();
+      if (!gateway.hasFinalResult(key)) {
         iterator.remove();
-        addedFeeds.add(feed);
-        for (int offset : feed.getRoster(regionIndex).offsets()) {
+        addedGateways.add(gateway);
+        for (int offset : gateway.getRegion(regionIndex).states.offsets()) {
           rosterOffsets.set(offset);
         }
       }
     }
     var offsets = (BitSet) rosterOffsets.clone();
-    addedFeeds.forEach(feed -> feed.addFormerRecipients(delivery, offsets));
+    addedGateways.forEach(gateway -> gateway.addFormerRecipients(delivery, offsets));
     offsets.clear(delivery.batteryCount(), Integer.MAX_VALUE);
     return offsets;
   }

@@ -1,16 +1,11 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.PowerLimits;
-import com.rubicell.model.dispatch.RegionAvailability;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -22,56 +17,41 @@ import java.util.TreeMap;
 final class PowerLimitCollector {
   private static final long RETRY_DELAY_MILLIS = 300_000;
 
-  /** Gateways examine each battery once in this many ticks, so nothing changes more often. */
-  private static final int INTERVAL_TICKS = 10;
-
-  private final DeliveryHost host;
-
   /** By region and offset, when a failure that no gateway reports any more is cleared. */
   private final Map<Integer, Map<Integer, Long>> retryMillisByRegion = new TreeMap<>();
 
-  private int phase;
-
-  PowerLimitCollector(DeliveryHost host) {
-    this.host = host;
-  }
-
-  /** Returns the next changes to journal. The previous entry must have been applied. */
-  Optional<PowerLimitEntry> createEntry(Collection<GatewayFeed> feeds, long timeMillis) {
-
-    phase = (phase + 1) % INTERVAL_TICKS;
-    List<RegionAvailability> changes = new ArrayList<>();
-    for (int regionIndex = phase;
-        regionIndex < host.getRegionCount();
-        regionIndex += INTERVAL_TICKS) {
-      SortedMap<Integer, Byte> changedLimits = findChanges(regionIndex, feeds, timeMillis);
-      if (!changedLimits.isEmpty()) {
-        changes.add(RegionAvailability.createFromMap(regionIndex, changedLimits));
-      }
-    }
-    return changes.isEmpty() ? Optional.empty() : Optional.of(new PowerLimitEntry(changes));
-  }
-
-  private SortedMap<Integer, Byte> findChanges(
-      int regionIndex, Collection<GatewayFeed> feeds, long timeMillis) {
+  List<PowerLimitEntry> createEntries(
+      List<ReportedGateway> gateways, JournaledStates journaled, long timeMillis) {
     // A gateway that has not reported may hold any battery, so limits can then only tighten.
-    byte[] limits =
-        Arrays.copyOf(
-            feeds.stream().allMatch(GatewayFeed::hasReported)
-                ? new byte[0]
-                : host.getPowerLimits(regionIndex),
-            host.getBatteryCount(regionIndex));
-    for (GatewayFeed feed : feeds) {
-      GatewayReport.Limits reported = feed.getLimits(regionIndex);
-      for (int i = 0; i < reported.offsets().length && reported.offsets()[i] < limits.length; i++) {
-        int offset = reported.offsets()[i];
-        limits[offset] = PowerLimits.combineLimits(limits[offset], reported.limits()[i]);
+    boolean hasAllReports = gateways.stream().allMatch(gateway -> gateway.hasReported);
+    var changes = new StateChanges();
+    for (int regionIndex = 0; regionIndex < journaled.getRegionCount(); regionIndex++) {
+      byte[] journaledLimits = journaled.getPowerLimits(regionIndex);
+      byte[] limits = hasAllReports ? new byte[journaledLimits.length] : journaledLimits.clone();
+      for (ReportedGateway gateway : gateways) {
+        addLimits(gateway.getRegion(regionIndex).limits, limits);
       }
+      findChanges(regionIndex, limits, journaledLimits, timeMillis, changes);
     }
-    byte[] journaledLimits = host.getPowerLimits(regionIndex);
+    return changes.createEntries(PowerLimitEntry::new);
+  }
+
+  private static void addLimits(OffsetValues reported, byte[] limits) {
+    int[] offsets = reported.offsets();
+    for (int row = 0; row < offsets.length && offsets[row] < limits.length; row++) {
+      limits[offsets[row]] =
+          PowerLimits.combineLimits(limits[offsets[row]], reported.values()[row]);
+    }
+  }
+
+  private void findChanges(
+      int regionIndex,
+      byte[] limits,
+      byte[] journaledLimits,
+      long timeMillis,
+      StateChanges changes) {
     Map<Integer, Long> earlierRetries = retryMillisByRegion.getOrDefault(regionIndex, Map.of());
     Map<Integer, Long> retries = new TreeMap<>();
-    SortedMap<Integer, Byte> changedLimits = new TreeMap<>();
     for (int offset = 0; offset < limits.length; offset++) {
       int equalCount =
           Arrays.mismatch(limits, offset, limits.length, journaledLimits, offset, limits.length);
@@ -88,10 +68,9 @@ final class PowerLimitCollector {
         limits[offset] = retained;
       }
       if (limits[offset] != journaledLimits[offset]) {
-        changedLimits.put(offset, limits[offset]);
+        changes.addChange(regionIndex, offset, limits[offset]);
       }
     }
     retryMillisByRegion.put(regionIndex, retries);
-    return changedLimits;
   }
 }

@@ -6,11 +6,15 @@ import com.rubicell.protocol.MessageId;
 import java.util.List;
 
 /**
- * A gateway's batteries and delivery results. An item is repeated, in full, until the leader has
- * acknowledged a report that holds its latest state.
+ * What has changed at a gateway since its previous report of the same {@code feedId}. The leader
+ * applies each report once, in order. See {@link ReportSender}.
  *
- * @param regions one element for each region that the gateway knows, by region index
- * @param appliedIndex in later regions, the gateway sent no setpoint of an entry up to this one
+ * @param sequence counts from 1 in each feed
+ * @param appliedIndex the gateway has sent no setpoint of a later entry
+ * @param rosters the attached batteries, with their availability states
+ * @param requestedRegionIndexes the regions with a new battery, whose setpoints the leader resends
+ * @param limits the {@link com.rubicell.model.dispatch.PowerLimits} of the batteries that have any
+ * @param steadyOffsets the batteries in a summary that no other gateway is likely to count
  */
 @MessageId(530)
 public record GatewayReport(
@@ -18,60 +22,46 @@ public record GatewayReport(
     long feedId,
     long sequence,
     long appliedIndex,
-    List<RegionSummary> regions,
-    List<Roster> rosters,
+    List<OffsetValues.Delta> rosters,
+    int[] requestedRegionIndexes,
+    List<OffsetValues.Delta> limits,
+    List<OffsetValues.Delta> steadyOffsets,
+    List<RegionSummary> summaries,
     List<Result> results,
-    List<Coverage> coverages)
+    List<RegionProgress> progress)
     implements Message {
   /**
-   * The gateway's results for the region's entries below {@code finalBelowIndex} will not change.
+   * The sums over the gateway's reporting batteries in one region.
    *
-   * @param missedIndex an entry that has ended, although a battery may still follow an older one
    * @param belowReserveWattHours with the next component, the gateway's {@link ChargeOverrun}
    */
   public record RegionSummary(
-      long finalBelowIndex,
+      int regionIndex,
       long meteredWatts,
       int reportingBatteryCount,
       RegionOutput output,
-      long missedIndex,
       long belowReserveWattHours,
-      long aboveCapacityWattHours) {}
+      long aboveCapacityWattHours,
+      List<RecentBattery> recentBatteries) {}
 
   /**
-   * The batteries of one region that are attached to the gateway.
+   * A battery that another gateway may count too, with its part of the sums.
    *
-   * @param states availability states in the order of the packed {@code offsets}
-   * @param needsSetpoints whether a battery is new, so that the leader must resend the current
-   *     setpoints
+   * @param meteredWatts {@link #NO_READING} without a recent reading
+   * @param isOverdue whether its status is overdue, so that it may have left
    */
-  public record Roster(
-      int regionIndex, byte[] offsets, byte[] states, Limits limits, boolean needsSetpoints) {}
-
-  /**
-   * The {@link com.rubicell.model.dispatch.PowerLimits} of the batteries that have any, by
-   * ascending offset.
-   */
-  public record Limits(int[] offsets, byte[] limits) {
-    public static final Limits NONE = new Limits(new int[0], new byte[0]);
+  public record RecentBattery(int offset, int meteredWatts, int deliveredWatts, boolean isOverdue) {
+    public static final int NO_READING = Integer.MIN_VALUE;
   }
 
   /**
-   * The batteries in a region's summary.
+   * How far the gateway has come in one region.
    *
-   * @param steadyOffsets a {@link PackedBitmap} of those that no other gateway is likely to count
-   * @param recentOffsets the others, whose parts of the sums follow in the same order
-   * @param meteredWatts {@link #NO_READING} for a battery without a recent reading
-   * @param overdueRows a bitmap of the rows whose status is overdue, which may have left
+   * @param openIndex the oldest entry whose results may still change, or {@link #NO_OPEN_INDEX}
+   * @param missedIndex an entry that has ended, although a battery may still follow an older one
    */
-  public record Coverage(
-      int regionIndex,
-      byte[] steadyOffsets,
-      int[] recentOffsets,
-      int[] meteredWatts,
-      int[] deliveredWatts,
-      byte[] overdueRows) {
-    public static final int NO_READING = Integer.MIN_VALUE;
+  public record RegionProgress(int regionIndex, long openIndex, long missedIndex) {
+    public static final long NO_OPEN_INDEX = Long.MAX_VALUE;
   }
 
   /** A {@link PackedBitmap} of the batteries with each outcome; see {@link DeliveryCounts}. */

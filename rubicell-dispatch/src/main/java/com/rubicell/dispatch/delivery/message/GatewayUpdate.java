@@ -52,7 +52,8 @@ public record GatewayUpdate(
   /**
    * Acknowledges a {@link GatewayReport}.
    *
-   * @param closedBelowByRegion the final outcomes of entries below this index are committed
+   * @param closedBelowByRegion the final outcomes of entries below this index are committed. Most
+   *     receipts leave it empty.
    */
   public record ReportReceipt(long reportSequence, long[] closedBelowByRegion) {}
 

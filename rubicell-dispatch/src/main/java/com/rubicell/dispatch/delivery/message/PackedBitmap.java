@@ -10,73 +10,102 @@ import java.util.BitSet;
  * fragmented set, such as the batteries that a sparse split changes.
  *
  * <p>Each group of 64 words starts with a mask of its non-zero words. Each of those is a mask of
- * its non-zero bytes, and then these bytes.
+ * its non-zero bytes, and then these bytes. An empty bitmap has no bytes.
  */
 public final class PackedBitmap {
+  public static final byte[] EMPTY = {};
+
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
 
   private PackedBitmap() {}
 
-  @SuppressWarnings("ByteBufferBackingArray") // An allocated buffer has an arrayOffset of 0.
+  /** Encodes offsets that arrive in ascending order, in time proportional to their number. */
+  @SuppressWarnings("ByteBufferBackingArray") // A wrapped array has an arrayOffset of 0.
+  public static final class Writer {
+    private ByteBuffer output = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
+    private int groupCount;
+    private int maskPosition;
+    private int wordIndex;
+    private long word;
+
+    public void addOffset(int offset) {
+      if (offset / Long.SIZE != wordIndex) {
+        writeWord();
+        wordIndex = offset / Long.SIZE;
+      }
+      word |= 1L << offset;
+    }
+
+    /** Returns the encoding of the added offsets, and starts an empty bitmap. */
+    public byte[] finishBitmap() {
+      writeWord();
+      // The padding lets the last word be read with one load.
+      byte[] bytes =
+          groupCount == 0
+              ? EMPTY
+              : Arrays.copyOf(output.array(), output.position() + Long.BYTES - 1);
+      output.clear();
+      groupCount = 0;
+      return bytes;
+    }
+
+    private void writeWord() {
+      if (word == 0) {
+        return;
+      }
+      int newGroupCount = wordIndex / Long.SIZE + 1 - groupCount;
+      int endPosition = output.position() + Long.BYTES * (newGroupCount + 3);
+      if (endPosition > output.capacity()) {
+        output =
+            ByteBuffer.wrap(Arrays.copyOf(output.array(), 2 * endPosition))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .position(output.position());
+      }
+      for (int i = 0; i < newGroupCount; i++, groupCount++) {
+        maskPosition = output.position();
+        output.putLong(0);
+      }
+      output.putLong(maskPosition, output.getLong(maskPosition) | 1L << wordIndex);
+      long folded = word | (word >>> 4);
+      folded |= folded >>> 2;
+      folded |= folded >>> 1;
+      long byteFlags = folded & LOW_BIT_OF_EACH_BYTE;
+      output.put((byte) Long.compress(byteFlags, LOW_BIT_OF_EACH_BYTE));
+      output.putLong(output.position(), Long.compress(word, byteFlags * 0xFF));
+      output.position(output.position() + Long.bitCount(byteFlags));
+      // Clears what an earlier bitmap left in the padding, so that equal sets have equal bytes.
+      output.putLong(output.position(), 0);
+      word = 0;
+    }
+  }
+
   public static byte[] encode(BitSet bitmap) {
+    if (bitmap.isEmpty()) {
+      return EMPTY;
+    }
     long[] words = bitmap.toLongArray();
-    ByteBuffer output =
-        ByteBuffer.allocate((Long.BYTES + 2) * words.length + 2 * Long.BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN);
-    for (int firstIndex = 0; firstIndex < words.length; firstIndex += Long.SIZE) {
-      long wordMask = 0;
-      for (int bit = 0; bit < Math.min(Long.SIZE, words.length - firstIndex); bit++) {
-        wordMask |= (words[firstIndex + bit] == 0 ? 0L : 1L) << bit;
-      }
-      for (output.putLong(wordMask); wordMask != 0; wordMask &= wordMask - 1) {
-        writeWord(output, words[firstIndex + Long.numberOfTrailingZeros(wordMask)]);
-      }
+    var writer = new Writer();
+    for (int index = 0; index < words.length; index++) {
+      writer.writeWord();
+      writer.wordIndex = index;
+      writer.word = words[index];
     }
-    // The padding lets the last word be read with one load.
-    return Arrays.copyOf(output.array(), output.position() + Long.BYTES - 1);
+    return writer.finishBitmap();
   }
 
-  /** Sets the bits below {@code limit} in {@code bitmap}. */
-  public static void addToBitmap(byte[] packedBitmap, int limit, BitSet bitmap) {
+  /** Sets the bits in {@code words}, except those beyond its length. */
+  public static void addToBitmap(byte[] packedBitmap, long[] words) {
     ByteBuffer input = ByteBuffer.wrap(packedBitmap).order(ByteOrder.LITTLE_ENDIAN);
-    for (int groupOffset = 0;
-        groupOffset < limit && input.remaining() >= Long.BYTES;
-        groupOffset += Long.SIZE * Long.SIZE) {
+    for (int firstIndex = 0; input.remaining() >= Long.BYTES; firstIndex += Long.SIZE) {
       for (long wordMask = input.getLong(); wordMask != 0; wordMask &= wordMask - 1) {
-        addWord(
-            readWord(input),
-            groupOffset + Long.SIZE * Long.numberOfTrailingZeros(wordMask),
-            limit,
-            bitmap);
+        int index = firstIndex + Long.numberOfTrailingZeros(wordMask);
+        if (index >= words.length) {
+          return;
+        }
+        long byteFlags = Long.expand(input.get(), LOW_BIT_OF_EACH_BYTE);
+        words[index] |= Long.expand(input.getLong(input.position()), byteFlags * 0xFF);
+        input.position(input.position() + Long.bitCount(byteFlags));
       }
     }
-  }
-
-  /** Sets a run at a time: a hub's batteries are adjacent, and other gateways' are sparse. */
-  private static void addWord(long word, int wordOffset, int limit, BitSet bitmap) {
-    for (long rest = word; rest != 0; ) {
-      long restAfterRun = rest + Long.lowestOneBit(rest);
-      int start = wordOffset + Long.numberOfTrailingZeros(rest);
-      int end = wordOffset + Long.numberOfTrailingZeros(restAfterRun);
-      bitmap.set(Math.min(start, limit), Math.min(end, limit));
-      rest &= restAfterRun;
-    }
-  }
-
-  private static void writeWord(ByteBuffer output, long word) {
-    long folded = word | (word >>> 4);
-    folded |= folded >>> 2;
-    folded |= folded >>> 1;
-    long byteFlags = folded & LOW_BIT_OF_EACH_BYTE;
-    output.put((byte) Long.compress(byteFlags, LOW_BIT_OF_EACH_BYTE));
-    output.putLong(output.position(), Long.compress(word, byteFlags * 0xFF));
-    output.position(output.position() + Long.bitCount(byteFlags));
-  }
-
-  private static long readWord(ByteBuffer input) {
-    long byteFlags = Long.expand(input.get(), LOW_BIT_OF_EACH_BYTE);
-    long word = Long.expand(input.getLong(input.position()), byteFlags * 0xFF);
-    input.position(input.position() + Long.bitCount(byteFlags));
-    return word;
   }
 }

@@ -3,7 +3,6 @@ package com.rubicell.dispatch.delivery.message;
 import com.rubicell.model.column.ColumnWriter;
 import com.rubicell.model.column.IntColumn;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 
 /**
  * Encodes a set of battery offsets in space proportional to its runs of consecutive offsets, such
@@ -12,13 +11,16 @@ import java.util.BitSet;
 public final class PackedOffsets {
   private PackedOffsets() {}
 
-  public static byte[] encode(BitSet offsets) {
+  /** {@code offsets} must ascend. */
+  public static byte[] encode(int[] offsets) {
     var gaps = new IntArrayList();
     var lengths = new IntArrayList();
-    int end = 0;
-    for (int start = offsets.nextSetBit(0); start >= 0; start = offsets.nextSetBit(end)) {
+    for (int row = 0, end = 0; row < offsets.length; ) {
+      int start = offsets[row];
       gaps.add(start - end);
-      end = offsets.nextClearBit(start);
+      for (end = start; row < offsets.length && offsets[row] == end; row++) {
+        end++;
+      }
       lengths.add(end - start);
     }
     gaps.addAll(lengths);

@@ -13,7 +13,7 @@ class PackedOffsetsTest {
       var random = new SplittableRandom(seed);
       var offsets = new BitSet();
       random.ints(random.nextInt(1 << (seed % 14)), 0, 2_000).forEach(offsets::set);
-      byte[] packed = PackedOffsets.encode(offsets);
+      byte[] packed = PackedOffsets.encode(offsets.stream().toArray());
       assertArrayEquals(offsets.stream().toArray(), PackedOffsets.decode(packed), "seed " + seed);
     }
   }

@@ -1,0 +1,161 @@
+package com.rubicell.dispatch.delivery.leader;
+
+import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
+import com.rubicell.dispatch.delivery.message.GatewayReport;
+import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.GatewayRegistration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Merges the gateways' reports during one leadership, and derives the entries that journal them.
+ * This work grows with the batteries, so it and all that it owns belong to the worker thread.
+ */
+final class ReportAggregator {
+  /** A gateway's batteries after a report. {@code rosters} is never modified. */
+  record GatewayRosters(List<RegionRoster> rosters, int batteryCount, boolean hasLostBatteries) {}
+
+  private final Map<GatewayKey, ReportedGateway> gatewayByKey = new TreeMap<>();
+  private final List<ReportedGateway> gateways = new ArrayList<>();
+  private final DeliveryCollector deliveries = new DeliveryCollector();
+  private final AvailabilityCollector availability = new AvailabilityCollector();
+  private final PowerLimitCollector limits = new PowerLimitCollector();
+  private final TelemetryMerger telemetry = new TelemetryMerger();
+
+  void addGateway(GatewayKey key, long feedId) {
+    gatewayByKey.put(key, new ReportedGateway(key, feedId));
+    updateGatewayList();
+  }
+
+  void removeGateway(GatewayKey key) {
+    gatewayByKey.remove(key);
+    updateGatewayList();
+    availability.invalidateAllRegions();
+    telemetry.invalidateAllRegions();
+  }
+
+  void setStatus(GatewayKey key, Service service, boolean hasRecentSummaries) {
+    ReportedGateway gateway = getGateway(key);
+    if (service != gateway.service) {
+      gateway.service = service;
+      availability.invalidateAllRegions();
+    }
+    setRecentSummaries(gateway, hasRecentSummaries);
+  }
+
+  /** A moved battery keeps its availability, although no roster of its new region may list it. */
+  void recheckAvailability() {
+    availability.invalidateAllRegions();
+  }
+
+  /** Call it with each delivery that the ledger has opened or superseded, before its results. */
+  void updateDelivery(OpenDelivery delivery) {
+    deliveries.updateDelivery(delivery);
+  }
+
+  /** Call it once the gateway's registration is applied. Every leader then awaits its results. */
+  void withdrawAssumptions(GatewayKey key) {
+    deliveries.withdrawAssumptions(key);
+  }
+
+  GatewayRosters applyReport(GatewayKey key, GatewayReport report) {
+    ReportedGateway gateway = getGateway(key);
+    gateway.hasReported = true;
+    gateway.reportedIndex = report.appliedIndex();
+    setRecentSummaries(gateway, true);
+    for (OffsetValues.Delta delta : report.rosters()) {
+      availability.applyDelta(delta, gateway);
+    }
+    gateway.applyRosters(report.rosters());
+    for (OffsetValues.Delta delta : report.limits()) {
+      ReportedGateway.Region region = gateway.getRegion(delta.regionIndex());
+      region.limits = region.limits.applyDelta(delta);
+    }
+    for (OffsetValues.Delta delta : report.steadyOffsets()) {
+      ReportedGateway.Region region = gateway.getRegion(delta.regionIndex());
+      region.steadyOffsets = region.steadyOffsets.applyDelta(delta);
+      telemetry.invalidateRegion(delta.regionIndex());
+    }
+    for (GatewayReport.RegionSummary summary : report.summaries()) {
+      gateway.getRegion(summary.regionIndex()).summary = summary;
+      telemetry.invalidateRegion(summary.regionIndex());
+    }
+    report.results().forEach(deliveries::addResult);
+    for (GatewayReport.RegionProgress progress : report.progress()) {
+      if (progress.missedIndex() != gateway.getRegion(progress.regionIndex()).missedIndex) {
+        telemetry.invalidateRegion(progress.regionIndex());
+      }
+      gateway.applyProgress(progress);
+    }
+    return new GatewayRosters(
+        gateway.getRosters(),
+        gateway.getBatteryCount(),
+        report.rosters().stream().anyMatch(delta -> delta.removedOffsets().length > 0));
+  }
+
+  void recordRostersInUse(GatewayKey key, long appliedIndex) {
+    getGateway(key).recordRostersInUse(appliedIndex);
+  }
+
+  /** Returns the totals of some of the regions whose summaries have changed. */
+  List<TelemetryMerger.RegionTotals> mergeTelemetry(int regionCount) {
+    return telemetry.mergeChangedRegions(gateways, regionCount);
+  }
+
+  /**
+   * Returns the delivery records that are due, and the deregistrations of {@code silentKeys}. A
+   * gateway's unconfirmed setpoints precede its deregistration, so that a later leader cannot close
+   * them as undelivered. The entries of the previous call must have been applied.
+   *
+   * @param reachableOffsets by region index; see {@link DeliveryHost#getReachableOffsets}
+   */
+  List<DispatchEntry> createDeliveryEntries(
+      List<GatewayKey> activeKeys,
+      List<GatewayKey> silentKeys,
+      List<BitSet> reachableOffsets,
+      long journalTimeMillis) {
+    List<DispatchEntry> entries =
+        new ArrayList<>(
+            deliveries.createEntries(
+                activeKeys.stream().map(this::getGateway).toList(),
+                silentKeys.stream().map(this::getGateway).toList(),
+                reachableOffsets,
+                journalTimeMillis));
+    for (GatewayKey key : silentKeys) {
+      entries.add(new GatewayRegistration(key.gatewayIndex(), key.incarnation(), false));
+    }
+    return entries;
+  }
+
+  /** Returns the changes to {@code journaled}, which must include those of the previous call. */
+  List<DispatchEntry> createStateEntries(
+      JournaledStates journaled, boolean isNewLeader, long journalTimeMillis) {
+    List<DispatchEntry> entries =
+        new ArrayList<>(availability.createEntries(gateways, journaled, isNewLeader));
+    if (journaled.hasPowerLimits()) {
+      entries.addAll(limits.createEntries(gateways, journaled, journalTimeMillis));
+    }
+    return entries;
+  }
+
+  private void setRecentSummaries(ReportedGateway gateway, boolean hasRecentSummaries) {
+    if (hasRecentSummaries != gateway.hasRecentSummaries) {
+      gateway.hasRecentSummaries = hasRecentSummaries;
+      telemetry.invalidateAllRegions();
+    }
+  }
+
+  private void updateGatewayList() {
+    gateways.clear();
+    gateways.addAll(gatewayByKey.values());
+  }
+
+  private ReportedGateway getGateway(GatewayKey key) {
+    return Objects.requireNonNull(gatewayByKey.get(key));
+  }
+}

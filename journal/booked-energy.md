@@ -28,21 +28,25 @@ Restrictions can be another part of the key, and a baseline another `Flow`. Up t
 | One battery with its shortest time to go | Undersells by 29%; 6% needs 36 times the cells | Too coarse, or too slow |
 | Up to three batteries at the ends of its range of C-rates | Undersells by 8.6% at one duration, and loses no energy or power | Chosen. It offered at least 97.6% on fleets of 77 to 124 models |
 
-**Four orders for a schedule that reverses.** Before an export, an import should fill the batteries with the shortest time to go for export; before another import, it should not.
-No fixed rule is optimal, so the projection tries each pair of priorities and takes the one that lacks the least. A re-split can follow any of them, and the rest of such a plan is again
-such a plan. `RandomBookingTest` with 1,000 seeds, against a linear program:
+**Augmenting paths for a schedule that reverses.** Before an export, an import should fill the batteries with the shortest time to go for export; before another import, it should not.
+No fixed priority is optimal. So each flow is divided by time to go, and what it then lacks is found as in a maximum flow, by exchanging rows' shares of earlier flows. Earlier flows keep their
+totals, so a shortage stays with the same booking as time passes. A schedule that lacks nothing costs what it did. `RandomBookingTest`'s scenarios against a linear program, with 1,000 seeds, or 600 where there are 3,588 offers:
 
-| Schedules and orders | Offers | Under 90% | Mean |
-|---|---|---|---|
-| One direction | 5,882 | 0; the least was 99.9% | 99.999% |
-| Both, four orders (chosen) | 5,976 | 106 | 99.3% |
-| Also with each run of one direction as one block | 5,980 | 94 | 99.4% |
-| Every choice of priority for each run | 5,980 | 68 | 99.6% |
-| Every choice for each block, at exponential cost | 5,980 | 44 | 99.8% |
+| Schedules and method | Offers | Under 90% | Bookings below the offer refused | Mean |
+|---|---|---|---|---|
+| One direction | 5,882 | 0; the least was 99.9% | | 99.999% |
+| Both, the best of four pairs of priorities | 5,976 | 106 | 19 | 99.3% |
+| Every choice of priority for each block, at exponential cost | 5,980 | 44 | | 99.8% |
+| Paths in units of 9 J, so that an import's 10 J are whole | 3,588 | 23 | 2 | 99.7% |
+| Paths in joules, rounded in each flow's favour | 3,588 | 6 | 0 | 99.95% |
+| Also cycles that move losses | 3,588 | 1 | 0 | 99.99% |
+| Also longer steps along cycles, and bisection after Newton's last step (chosen) | 5,980 | 0; the least was 97.2% | 0 | 99.995% |
 
-So no family of priorities reaches 90% every time. That needs a flow solver, and a split that follows its plan for each row. 19 of those bookings were below their offer and still refused.
+It is not a pure flow problem, because an import needs room for its losses: a full row can store more if it exported less before. Hence the cycles, and the repair of earlier flows after a path.
+The result is therefore not proved optimal, but each row is stepped through its shares, so it is always feasible. A pure network would oversell batteries that lose under 10%, or undersell by a tenth of the stored energy.
+With 70 to 100 models, 72 offers were at least 91%. A re-split plans again from the estimated energies, gives each group of batteries its share, and orders by time to go within the group.
 
-**Newton's method for an offer.** In one direction each joule too many is a joule missing, so one step from the power limit is exact. It replaced a bisection of about 20 projections.
+**Newton's method for an offer.** In one direction each joule too many is a joule missing, so one step from the power limit is exact. It replaced a bisection of about 20 projections. After exchanges the slope can exceed 1, and up to six more projections shorten the last step.
 
 **The order only when it is needed.** It changes most setpoints, which the usual split avoids. The leader deducts two minutes of the worst split, and orders a re-split only if something is then missing.
 
@@ -54,9 +58,10 @@ So no family of priorities reaches 90% every time. That needs a flow solver, and
 | Followed energy | 48 | 0 | 99.9% |
 | The same, after an instruction for now | 120 | 6 | 77% |
 | Also keeping the levels at that instruction, an early re-split, and no change of order that moves a shortage | 120 | 0 | 99.5% |
-| Followed energy, with a change of leader | 40 | 1, and one at 99.0% | 76% |
+| Followed on the leader alone, with a change of leader | 40 | 1, and one at 99.0% | 76% |
+| Followed on every replica, with paths and a change of leader, both directions (chosen) | 40 | 0 | 99.6% |
 
-The last row is open. With charges anywhere in their levels, none of those 40 fell short. A fix must follow the energy on every replica, or journal it.
+The estimate is replicated state, which each applied re-split advances. Journaling it instead would add two columns to every re-split. It takes 9 bytes a battery in a snapshot, in regions with bookings only.
 
 **Losses become room at the next export.** Deducting them on import frees 10% of each block's capacity again, so consecutive blocks could import 1/0.9 of the free capacity.
 
@@ -89,4 +94,5 @@ A capacity query runs in tasks of 2 ms. The dispatch module grew by about 570 li
 - **Keeping all missing energy booked.** A shortage then took energy from the next block too, Newton's method overshot, and 18 of 1,766 offers were under 90%. The histogram was
   suspected first. Only what exceeds the sum of the power limits stays booked now.
 - **That the low offers with reversals were such overshoots.** Counting only the first run's shortage made 128 of them instead of 106.
+- **That the offers which stayed low with paths needed a linear program.** Three in four were bookings at the power limit that lacked under 10 J, less than a path's unit.
 - **That random charges test the split.** They delivered 100% by journaled levels alone, because half a level is hidden on average. Only charges at the lower end showed the fault.

@@ -1,12 +1,12 @@
 package com.rubicell.dispatch;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +27,7 @@ class RandomBookingTest {
   private static final int BLOCK_COUNT = 6;
   private static final int FIRST_SECOND = 900;
 
-  private record Booking(int startSecond, int endSecond, long watts, long index) {
+  record Booking(int startSecond, int endSecond, long watts, long index) {
     Booking(int startSecond, int endSecond, long watts) {
       this(startSecond, endSecond, watts, 0);
     }
@@ -38,7 +38,7 @@ class RandomBookingTest {
   }
 
   /** One region of random batteries, with adjacent blocks that are booked in random order. */
-  private static final class Scenario {
+  static final class Scenario {
     final BookingFixture fixture = new BookingFixture(new DispatchFixture(3), 0);
     final Random random;
     final List<BatteryRating> ratings = new ArrayList<>();
@@ -47,6 +47,9 @@ class RandomBookingTest {
 
     /** For each booking, the offer over that of the exact solver. */
     final List<Double> offerRatios = new ArrayList<>();
+
+    /** The bookings that were refused although they were within the offer. */
+    int refusalCount;
 
     final Set<Long> atRiskIndexes = new TreeSet<>();
     final long originMillis;
@@ -125,6 +128,8 @@ class RandomBookingTest {
             block.startSecond(),
             new Booking(
                 block.startSecond(), block.endSecond(), block.watts() * watts, accepted.index()));
+      } else if (watts >= 1_000) {
+        refusalCount++;
       }
     }
 
@@ -220,13 +225,9 @@ class RandomBookingTest {
 
   @Test
   void offersMostOfWhatAnExactSolverFindsThroughReversals() {
-    List<Double> ratios = listOfferRatios(/* reverses= */ true);
-    long lowCount = ratios.stream().filter(ratio -> ratio < 0.9).count();
-    assertTrue(Collections.max(ratios) <= 1.000_001, "maximum=" + Collections.max(ratios));
-    assertTrue(lowCount <= 0.03 * ratios.size(), "lowCount=" + lowCount);
-    KnownIssue.expectFailure(
-        "beside a schedule that reverses, a few offers are under 90% of the feasible power",
-        () -> assertTrue(lowCount == 0, "lowCount=" + lowCount));
+    for (double ratio : listOfferRatios(/* reverses= */ true)) {
+      assertTrue(ratio >= 0.9 && ratio <= 1.000_001, "ratio=" + ratio);
+    }
   }
 
   @ParameterizedTest
@@ -243,9 +244,7 @@ class RandomBookingTest {
     var scenario = new Scenario(16, 3, 16, /* reverses= */ false);
     scenario.leaderCrashSecond = 3_000;
     double part = scenario.deliverBookings();
-    KnownIssue.expectFailure(
-        "a new leader lacks the batteries' energy within their charge levels",
-        () -> assertTrue(part >= 0.99, "part=" + part));
+    assertTrue(part >= 0.99, "part=" + part);
   }
 
   /** Over 64 classes of batteries are projected by their histogram. */
@@ -272,8 +271,12 @@ class RandomBookingTest {
   private static List<Double> listOfferRatios(boolean reverses) {
     List<Double> ratios =
         IntStream.range(0, 60)
-            .mapToObj(seed -> new Scenario(seed, 3, 16, reverses).offerRatios)
-            .flatMap(List::stream)
+            .mapToObj(seed -> new Scenario(seed, 3, 16, reverses))
+            .flatMap(
+                scenario -> {
+                  assertEquals(0, scenario.refusalCount, "refusalCount");
+                  return scenario.offerRatios.stream();
+                })
             .toList();
     assertTrue(ratios.size() > 300, "ratioCount=" + ratios.size());
     return ratios;

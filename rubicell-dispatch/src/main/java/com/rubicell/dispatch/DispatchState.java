@@ -14,6 +14,7 @@ import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealContext;
+import com.rubicell.dispatch.split.ChargeLedger;
 import com.rubicell.dispatch.split.WearLedger;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -45,6 +46,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
   private RatingHistory ratingHistory = new RatingHistory(List.of());
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
   private WearLedger wear = new WearLedger(WearLedger.Snapshot.EMPTY);
+  private ChargeLedger charges = new ChargeLedger(List.of());
   private MarketLedger market;
 
   record Snapshot(
@@ -56,7 +58,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
       @Since(2) Optional<MarketLedger.Snapshot> market,
       @Since(2) List<RatingHistory.Change> ratingChanges,
       @Since(2) WearLedger.Snapshot wear,
-      @Since(3) Optional<UnsentInstructions.Snapshot> unsent) {}
+      @Since(3) Optional<UnsentInstructions.Snapshot> unsent,
+      @Since(6) List<ChargeLedger.RegionEstimate> charges) {}
 
   public DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
@@ -76,7 +79,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
         Optional.of(market.captureSnapshot()),
         ratingHistory.captureSnapshot(),
         wear.captureSnapshot(),
-        Optional.of(unsent.captureSnapshot()));
+        Optional.of(unsent.captureSnapshot()),
+        charges.captureSnapshot());
   }
 
   /** Replaces every part, so callers must not keep references to the parts. */
@@ -101,6 +105,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
     imports = new ImportLedger(snapshot.imports());
     events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
     wear = new WearLedger(snapshot.wear());
+    charges = new ChargeLedger(snapshot.charges());
   }
 
   /** Makes room in the snapshot if the applied {@code entry} changed the size of the fleet. */
@@ -169,6 +174,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   public WearLedger getWear() {
     return wear;
+  }
+
+  public ChargeLedger getCharges() {
+    return charges;
   }
 
   public MarketLedger getMarket() {

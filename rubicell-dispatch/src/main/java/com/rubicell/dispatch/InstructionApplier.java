@@ -256,6 +256,10 @@ final class InstructionApplier {
     var assignment =
         new Schedule.Assignment(
             header.index(), instructionIndex, startIndex, header.timeMillis(), profile, split);
+    state
+        .getCharges()
+        .prepareAssignment(
+            state.getFleet().getRegion(split.regionIndex()), state.getSchedule(), assignment);
     state.getSchedule().setAssignment(assignment);
     state.getUnsent().addAssignment(state.getSchedule(), assignment, previous);
     delivery.setCurrentSetpoints(assignment.toRegionSetpoints());

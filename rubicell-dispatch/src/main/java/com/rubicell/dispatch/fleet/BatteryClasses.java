@@ -206,6 +206,7 @@ final class BatteryClasses {
                   ratings.get((int) (entry.getLongKey() >> Short.SIZE)).destinationIndex())) {
                 rows.add(
                     new EnergyHistogram.Row(
+                        i,
                         getChargeLevel(i),
                         count * capacityWattHours.getInt(i),
                         count * reserveWattHours.getInt(i),
@@ -214,6 +215,14 @@ final class BatteryClasses {
               }
             });
     return rows;
+  }
+
+  /** Returns the {@link EnergyHistogram.Row#groupKey} of a battery that has capacity. */
+  long getGroupKey(int offset) {
+    int classIndex = classByOffset.getInt(offset);
+    return classByKey.size() > MAX_EXACT_ROW_COUNT
+        ? buckets[classIndex].getGroupKey(getChargeLevel(classIndex))
+        : classIndex;
   }
 
   EnergyHistogram getHistogram() {

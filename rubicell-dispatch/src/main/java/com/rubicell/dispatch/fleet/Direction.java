@@ -15,6 +15,10 @@ public enum Direction {
     return sign;
   }
 
+  public Direction getOpposite() {
+    return this == EXPORT ? IMPORT : EXPORT;
+  }
+
   /** Returns the magnitude of {@code watts} if it flows in this direction, and otherwise 0. */
   public long getMagnitude(long watts) {
     return Math.max(0, sign * watts);

@@ -21,8 +21,13 @@ public final class EnergyHistogram {
   private final Long2ObjectLinkedOpenHashMap<Bucket> bucketByKey =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** A battery that stands for a part of a bucket, at one charge level. */
+  /**
+   * A battery that stands for a part of a bucket, at one charge level.
+   *
+   * @param groupKey equal for the rows of a region that stand for the same batteries
+   */
   public record Row(
+      long groupKey,
       int chargeLevel,
       long capacityWattHours,
       long reserveWattHours,
@@ -45,6 +50,10 @@ public final class EnergyHistogram {
     private Bucket(long key, int destinationIndex) {
       this.key = key;
       this.destinationIndex = destinationIndex;
+    }
+
+    long getGroupKey(int chargeLevel) {
+      return key * LEVEL_COUNT + chargeLevel;
     }
 
     /** Adds one battery if {@code sign} is 1, and removes one if it is -1. */
@@ -80,6 +89,7 @@ public final class EnergyHistogram {
         if (to > from) {
           rows.add(
               new Row(
+                  getGroupKey(chargeLevel),
                   chargeLevel,
                   to - from,
                   Proportions.scaleValue(sums[4 * chargeLevel + 3], to - from, capacity),

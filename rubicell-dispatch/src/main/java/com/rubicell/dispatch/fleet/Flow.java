@@ -6,6 +6,7 @@ package com.rubicell.dispatch.fleet;
  *
  * @param levelIndex the level's position in its region's schedule
  * @param excessJoules the part of {@code joules} above the sum of the power limits
+ * @param reservesExcess whether later flows must leave the energy of {@code excessJoules}
  * @param durationMillis how long the peak takes to move the rest
  * @param rows the rows of the {@link UsableEnergy} that may follow it
  */
@@ -14,6 +15,7 @@ public record Flow(
     Direction direction,
     long joules,
     long excessJoules,
+    boolean reservesExcess,
     long durationMillis,
     Rows rows) {
   /** The indexes from {@code first} until before {@code end}. */

@@ -148,6 +148,11 @@ public final class Region {
     return classes.listRows(destinationFilter);
   }
 
+  /** See {@link BatteryClasses#getGroupKey}. */
+  public long getGroupKey(int offset) {
+    return classes.getGroupKey(offset);
+  }
+
   public EnergyHistogram getHistogram() {
     return classes.getHistogram();
   }

@@ -84,6 +84,11 @@ public final class UsableEnergy {
     return importedJoules - importedJoules * LOSS_PERCENT / 100;
   }
 
+  /** The inverse of {@link #deductLoss}, rounded up. */
+  static long addLoss(long storedJoules) {
+    return Math.ceilDiv(100 * storedJoules, 100 - LOSS_PERCENT);
+  }
+
   public UsableEnergy createCopy() {
     return new UsableEnergy(
         limitWatts, cumulativeWatts, new long[][] {joules[0].clone(), joules[1].clone()});
@@ -94,45 +99,64 @@ public final class UsableEnergy {
         - cumulativeWatts[direction.ordinal()][rows.first()];
   }
 
-  /**
-   * Moves as much of {@code flow} as fits, so that the shortest times to go in the direction {@code
-   * priority} stay as long as possible. Returns the energy that does not fit.
-   */
-  public long moveEnergy(Flow flow, Direction priority) {
-    long[] shares = computeMaxShares(flow, flow.durationMillis());
-    long missingJoules =
-        filling.reduceShares(
-            shares,
-            flow.joules(),
-            joules[priority.ordinal()],
-            limitWatts[priority.ordinal()],
-            priority == flow.direction());
-    for (int i = 0; i < shares.length; i++) {
-      if (flow.direction() == Direction.EXPORT) {
-        joules[0][i] -= shares[i];
-        joules[1][i] += shares[i] + lostJoules[i];
-        lostJoules[i] = 0;
-      } else {
-        long lossJoules = shares[i] - deductLoss(shares[i]);
-        joules[0][i] += shares[i] - lossJoules;
-        joules[1][i] -= shares[i];
-        lostJoules[i] += lossJoules;
-      }
+  int getRowCount() {
+    return lostJoules.length;
+  }
+
+  long getJoules(Direction direction, int row) {
+    return joules[direction.ordinal()][row];
+  }
+
+  void copyRow(int row, UsableEnergy source) {
+    joules[0][row] = source.joules[0][row];
+    joules[1][row] = source.joules[1][row];
+    lostJoules[row] = source.lostJoules[row];
+  }
+
+  /** Changes what a row can move in one direction only. */
+  public void deductJoules(Direction direction, int row, long deductedJoules) {
+    joules[direction.ordinal()][row] -= deductedJoules;
+  }
+
+  /** Moves as much of {@code flow} as fits, longest time to go first. Returns each row's share. */
+  long[] moveEnergy(Flow flow) {
+    long[] shares = divideEnergy(flow, flow.joules(), flow.durationMillis());
+    for (int row = 0; row < shares.length; row++) {
+      moveShare(flow.direction(), row, shares[row]);
     }
-    return missingJoules;
+    return shares;
+  }
+
+  void moveShare(Direction direction, int row, long share) {
+    if (direction == Direction.EXPORT) {
+      joules[0][row] -= share;
+      joules[1][row] += share + lostJoules[row];
+      lostJoules[row] = 0;
+    } else {
+      long lossJoules = share - deductLoss(share);
+      joules[0][row] += share - lossJoules;
+      joules[1][row] -= share;
+      lostJoules[row] += lossJoules;
+    }
   }
 
   /**
    * Keeps energy for the part of {@code flow} that exceeds the power limits, because a limit may
-   * end. The other direction gains nothing. Returns how much of that energy does not exist.
+   * end. The other direction gains nothing. Returns what each row keeps.
    */
-  public long reserveExcess(Flow flow) {
-    int index = flow.direction().ordinal();
-    long[] shares = computeMaxShares(flow, Integer.MAX_VALUE);
-    long missingJoules =
-        filling.reduceShares(shares, flow.excessJoules(), joules[index], limitWatts[index], true);
-    Arrays.setAll(joules[index], i -> joules[index][i] - shares[i]);
-    return missingJoules;
+  long[] reserveExcess(Flow flow) {
+    long[] shares = divideEnergy(flow, flow.excessJoules(), Integer.MAX_VALUE);
+    for (int row = 0; row < shares.length; row++) {
+      deductJoules(flow.direction(), row, shares[row]);
+    }
+    return shares;
+  }
+
+  /** Returns what a row's power limit allows it to give to {@code flow}. */
+  long computeMaxJoules(Flow flow, int row) {
+    return row < flow.rows().first() || row >= flow.rows().end()
+        ? 0
+        : multiplyByMillis(limitWatts[flow.direction().ordinal()][row], flow.durationMillis());
   }
 
   /** Deducts from each row the most that any split of {@code flow} takes. */
@@ -142,13 +166,23 @@ public final class UsableEnergy {
     Arrays.setAll(remaining, i -> remaining[i] - Math.min(shares[i], flow.joules()));
   }
 
+  private long[] divideEnergy(Flow flow, long requiredJoules, long millis) {
+    int index = flow.direction().ordinal();
+    long[] shares = computeMaxShares(flow, millis);
+    filling.reduceShares(shares, requiredJoules, joules[index], limitWatts[index]);
+    return shares;
+  }
+
+  private static long multiplyByMillis(long watts, long millis) {
+    return watts * (millis / 1000) + (watts * (millis % 1000) + 999) / 1000;
+  }
+
   private long[] computeMaxShares(Flow flow, long millis) {
     long[] watts = limitWatts[flow.direction().ordinal()];
     long[] usableJoules = joules[flow.direction().ordinal()];
     long[] shares = new long[watts.length];
     for (int i = flow.rows().first(); i < flow.rows().end(); i++) {
-      long maxJoules = watts[i] * (millis / 1000) + (watts[i] * (millis % 1000) + 999) / 1000;
-      shares[i] = Math.max(0, Math.min(usableJoules[i], maxJoules));
+      shares[i] = Math.max(0, Math.min(usableJoules[i], multiplyByMillis(watts[i], millis)));
     }
     return shares;
   }

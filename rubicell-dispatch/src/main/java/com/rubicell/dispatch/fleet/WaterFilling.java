@@ -14,13 +14,9 @@ public final class WaterFilling {
 
   /**
    * Reduces {@code shares} from their upper bounds until they sum to {@code requiredJoules}, and
-   * returns what the bounds lack of that.
-   *
-   * @param drains whether the shares come out of {@code joules}, longest time to go first.
-   *     Otherwise they go into it, shortest first
+   * returns what the bounds lack of that. The shares come out of {@code joules}.
    */
-  public long reduceShares(
-      long[] shares, long requiredJoules, long[] joules, long[] watts, boolean drains) {
+  public long reduceShares(long[] shares, long requiredJoules, long[] joules, long[] watts) {
     long lowerSum = 0;
     for (long share : shares) {
       lowerSum += share;
@@ -28,7 +24,6 @@ public final class WaterFilling {
     if (lowerSum <= requiredJoules) {
       return requiredJoules - lowerSum;
     }
-    int sign = drains ? 1 : -1;
     long lower = -MAX_SECONDS;
     long upper = MAX_SECONDS;
     long upperSum = 0;
@@ -37,7 +32,7 @@ public final class WaterFilling {
       long sum = 0;
       long slopeWatts = 0;
       for (int i = 0; i < shares.length; i++) {
-        long share = computeShare(sign * joules[i], watts[i], shares[i], seconds);
+        long share = computeShare(joules[i], watts[i], shares[i], seconds);
         sum += share;
         slopeWatts += watts[i] & ((-share & (share - shares[i])) >> 63);
       }
@@ -59,11 +54,9 @@ public final class WaterFilling {
     long remainingJoules = requiredJoules - upperSum;
     for (int i = 0; i < shares.length; i++) {
       long minShare =
-          upper == MAX_SECONDS ? 0 : computeShare(sign * joules[i], watts[i], shares[i], upper);
+          upper == MAX_SECONDS ? 0 : computeShare(joules[i], watts[i], shares[i], upper);
       long maxShare =
-          lower == -MAX_SECONDS
-              ? shares[i]
-              : computeShare(sign * joules[i], watts[i], shares[i], lower);
+          lower == -MAX_SECONDS ? shares[i] : computeShare(joules[i], watts[i], shares[i], lower);
       shares[i] = Math.min(maxShare, minShare + remainingJoules);
       remainingJoules -= shares[i] - minShare;
     }

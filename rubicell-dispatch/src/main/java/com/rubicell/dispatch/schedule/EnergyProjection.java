@@ -1,25 +1,28 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.ChargeEstimate;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.EnergyHistogram;
 import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
+import com.rubicell.dispatch.fleet.EnergyPlan;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Flow;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
-import com.rubicell.dispatch.fleet.SplitOrder;
 import com.rubicell.dispatch.fleet.UsableEnergy;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class EnergyProjection {
   private static final long JOULES_PER_WATT_HOUR = 3600;
 
+  /** About 3 ms. Beyond it, a schedule that reverses may seem to lack more energy than it does. */
+  private static final long MAX_PLAN_STEP_COUNT = 1_000_000;
+
+  private static final int BISECTION_COUNT = 6;
+
+  private final Region region;
+  private final List<Row> rows;
   private final Schedule schedule;
   private final int regionIndex;
   private final long timeMillis;
@@ -42,33 +52,29 @@ public final class EnergyProjection {
   private final int arrivingEnd;
   private @Nullable Outcome scheduledOutcome;
   private long stepCount;
-  private int maxOrderCount = SplitOrder.values().length;
+  private long maxPlanStepCount = MAX_PLAN_STEP_COUNT;
 
   /**
-   * What each level lacks if the splits follow {@code order}.
+   * What each level lacks.
    *
    * @param missingJoules the energy that it will not move
    * @param unreservedJoules the part of that which it would also lack without power limits
    */
-  private record Outcome(SplitOrder order, long[] missingJoules, long[] unreservedJoules) {
+  private record Outcome(long[] missingJoules, long[] unreservedJoules, boolean hasExchange) {
     long sumMissingJoules() {
       return Arrays.stream(missingJoules).sum();
     }
 
-    long computeIncrease(Outcome allowed, int index) {
-      return Math.max(
-          0,
-          Math.max(
-              missingJoules[index] - allowed.missingJoules[index],
-              unreservedJoules[index] - allowed.unreservedJoules[index]));
-    }
-
-    long sumIncrease(Outcome allowed) {
-      long sum = 0;
-      for (int i = 0; i < missingJoules.length; i++) {
-        sum += computeIncrease(allowed, i);
-      }
-      return sum;
+    /** Returns an outcome in which each level lacks what it does here beyond {@code allowed}. */
+    Outcome computeIncrease(Outcome allowed) {
+      long[] joules = new long[missingJoules.length];
+      Arrays.setAll(
+          joules,
+          i ->
+              Math.max(
+                  Math.max(0, missingJoules[i] - allowed.missingJoules[i]),
+                  unreservedJoules[i] - allowed.unreservedJoules[i]));
+      return new Outcome(joules, new long[joules.length], hasExchange);
     }
   }
 
@@ -102,8 +108,8 @@ public final class EnergyProjection {
     this.regionIndex = regionIndex;
     this.transferMillis = transferMillis;
     this.timeMillis = timeMillis;
-    Region region = fleet.getRegion(regionIndex);
-    List<Row> rows = region.listRows(destination -> destination != regionIndex);
+    region = fleet.getRegion(regionIndex);
+    rows = region.listRows(destination -> destination != regionIndex);
     departingEnd = rows.size();
     rows.addAll(region.listRows(destination -> destination == regionIndex));
     stayingEnd = rows.size();
@@ -122,12 +128,12 @@ public final class EnergyProjection {
 
   /** Returns the work so far, in steps of about 60 ns. */
   public long getStepCount() {
-    return stepCount;
+    return stepCount / 20;
   }
 
-  /** Quarters the greatest cost. A schedule that reverses may then seem to lack more energy. */
-  public void limitToFirstOrder() {
-    maxOrderCount = 1;
+  /** Bounds the cost. A schedule that reverses may then seem to lack more energy. */
+  public void disableExchanges() {
+    maxPlanStepCount = 0;
   }
 
   /** Returns the energy that each of the region's scheduled levels lacks. */
@@ -142,13 +148,13 @@ public final class EnergyProjection {
    * with what each would then lack.
    */
   public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels) {
-    Outcome outcome = findBestOutcome(newLevels, Outcome::sumMissingJoules);
+    Outcome outcome = computeOutcome(presentEnergy, newLevels, maxPlanStepCount);
     List<EnergyDeficit> deficits = new ArrayList<>();
     if (outcome.sumMissingJoules() > 0) {
-      Outcome allowed = mapScheduledOutcome(newLevels);
+      Outcome increase = outcome.computeIncrease(mapScheduledOutcome(newLevels));
       for (int i = 0; i < newLevels.size(); i++) {
         Level level = newLevels.get(i);
-        if (outcome.computeIncrease(allowed, i) > 0
+        if (increase.missingJoules()[i] > 0
             && level.span().startMillis() > timeMillis
             && !level.isCandidate()) {
           deficits.add(
@@ -168,57 +174,91 @@ public final class EnergyProjection {
    */
   public long computeCapacityWatts(
       Direction direction, Span span, int fullPowerMillis, long cutEndMillis) {
+    LongFunction<Outcome> increaseSource =
+        watts -> {
+          Profile profile =
+              Profile.createConstant(
+                  span.startMillis(), fullPowerMillis, direction.getSign() * watts);
+          List<Level> levels =
+              schedule.previewInsertion(
+                  Level.createCandidate(regionIndex, profile, span), cutEndMillis, timeMillis);
+          return computeOutcome(presentEnergy, levels, maxPlanStepCount)
+              .computeIncrease(mapScheduledOutcome(levels));
+        };
     long watts = presentEnergy.sumLimitWatts(direction, selectRows(span));
+    long upperWatts = watts;
     for (int iteration = 0; watts > 0; iteration++) {
-      Profile profile =
-          Profile.createConstant(span.startMillis(), fullPowerMillis, direction.getSign() * watts);
-      List<Level> levels =
-          schedule.previewInsertion(
-              Level.createCandidate(regionIndex, profile, span), cutEndMillis, timeMillis);
-      Outcome allowed = mapScheduledOutcome(levels);
-      long excessJoules =
-          findBestOutcome(levels, outcome -> outcome.sumIncrease(allowed)).sumIncrease(allowed);
-      if (excessJoules == 0) {
-        return watts;
+      Outcome increase = increaseSource.apply(watts);
+      if (increase.sumMissingJoules() == 0) {
+        break;
       }
-      // Newton's method. In one direction, each joule less removes a joule of the excess, so one
+      // Newton's method. In one direction, each joule less removes a joule of the increase, so one
       // step is exact. Otherwise it may remove less, and growing steps bound the iterations.
-      long stepWatts = Proportions.scaleUp(excessJoules, 1000, fullPowerMillis);
-      watts -= Math.min(watts, stepWatts) << Math.max(0, iteration - 2);
+      long stepWatts = Proportions.scaleUp(increase.sumMissingJoules(), 1000, fullPowerMillis);
+      upperWatts = increase.hasExchange() ? watts : 0;
+      watts = Math.max(0, watts - (Math.min(watts, stepWatts) << Math.max(0, iteration - 2)));
     }
-    return 0;
+    // After exchanges, a joule less may also remove more, so the last step may have been too long.
+    for (int i = 0; i < BISECTION_COUNT && watts + watts / 32 + 1 < upperWatts; i++) {
+      long probeWatts = i == 0 ? watts + watts / 32 + 1 : (watts + upperWatts) / 2;
+      if (increaseSource.apply(probeWatts).sumMissingJoules() == 0) {
+        watts = probeWatts;
+      } else {
+        upperWatts = probeWatts;
+      }
+    }
+    return watts;
   }
 
-  /** Returns the order of splits in which the schedule lacks the least energy. */
-  public SplitOrder getBestOrder() {
-    return getScheduledOutcome().order();
-  }
-
-  /** Returns whether no level lacks more in the best order than in {@code order}. */
-  public boolean isBestOrderNoWorseThan(SplitOrder order) {
-    Outcome best = getScheduledOutcome();
-    return order == best.order()
-        || best.sumIncrease(followSchedule(presentEnergy.createCopy(), order)) == 0;
-  }
-
-  /** Returns whether every level is delivered if the splits follow an order only after a time. */
-  public boolean survivesAnySplit(long millis, SplitOrder order) {
+  /** Returns whether every level is delivered if the splits are ordered only after a time. */
+  public boolean survivesAnySplit(long millis) {
     UsableEnergy energy = presentEnergy.createCopy();
     deductAnySplit(energy, regionIndex, timeMillis + millis, new Flow.Rows(0, stayingEnd));
-    return followSchedule(energy, order).sumMissingJoules() == 0;
+    return computeOutcome(energy, schedule.getLevels(regionIndex), 0).sumMissingJoules() == 0;
   }
 
-  /** Returns the index of the newest instruction in the schedule, or 0. */
-  public long findNewestIndex() {
-    return schedule.getLevels(regionIndex).stream()
-        .mapToLong(Level::instructionIndex)
-        .max()
-        .orElse(0);
+  /**
+   * Returns the energy that each group of batteries must move in the first flow in {@code
+   * direction}, by {@link Row#groupKey}. It is empty if the order by time to go serves as well.
+   */
+  public Long2LongMap planGroupJoules(ChargeEstimate estimate, Direction direction) {
+    List<Flow> flows = listFlows(schedule.getLevels(regionIndex));
+    int flowIndex = flows.stream().map(Flow::direction).toList().indexOf(direction);
+    Long2LongOpenHashMap joulesByGroup = new Long2LongOpenHashMap();
+    if (flowIndex >= 0 && flows.stream().anyMatch(flow -> flow.direction() != direction)) {
+      var plan = new EnergyPlan(addMargins(estimate), flows, maxPlanStepCount);
+      for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
+        joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));
+      }
+    }
+    return joulesByGroup;
   }
 
-  private Outcome followSchedule(UsableEnergy energy, SplitOrder order) {
-    List<Level> levels = schedule.getLevels(regionIndex);
-    return followFlows(energy, levels, listFlows(levels), order);
+  /** Divides the margins of each group's batteries among its rows, pro rata to their capacities. */
+  private UsableEnergy addMargins(ChargeEstimate estimate) {
+    // The margin in each direction, and the capacity.
+    Long2ObjectOpenHashMap<long[]> sumsByGroup = new Long2ObjectOpenHashMap<>();
+    for (int offset = 0; offset < region.getOffsetCount(); offset++) {
+      int wattHours = region.getCapacityWattHours(offset);
+      if (wattHours > 0) {
+        long[] sums = sumsByGroup.computeIfAbsent(region.getGroupKey(offset), _ -> new long[3]);
+        sums[0] += estimate.computeMarginJoules(Direction.EXPORT, offset, wattHours);
+        sums[1] += estimate.computeMarginJoules(Direction.IMPORT, offset, wattHours);
+        sums[2] += wattHours;
+      }
+    }
+    UsableEnergy energy = presentEnergy.createCopy();
+    for (int row = 0; row < stayingEnd; row++) {
+      long[] sums = sumsByGroup.get(rows.get(row).groupKey());
+      for (Direction direction : Direction.values()) {
+        energy.deductJoules(
+            direction,
+            row,
+            -Proportions.scaleValue(
+                sums[direction.ordinal()], rows.get(row).capacityWattHours(), sums[2]));
+      }
+    }
+    return energy;
   }
 
   /** Deducts the most that the levels of a region can take from each of {@code rows}. */
@@ -237,7 +277,7 @@ public final class EnergyProjection {
   private Outcome getScheduledOutcome() {
     if (scheduledOutcome == null) {
       scheduledOutcome =
-          findBestOutcome(schedule.getLevels(regionIndex), Outcome::sumMissingJoules);
+          computeOutcome(presentEnergy, schedule.getLevels(regionIndex), maxPlanStepCount);
     }
     return scheduledOutcome;
   }
@@ -246,7 +286,7 @@ public final class EnergyProjection {
   private Outcome mapScheduledOutcome(List<Level> newLevels) {
     Outcome old = getScheduledOutcome();
     List<Level> oldLevels = schedule.getLevels(regionIndex);
-    var mapped = new Outcome(old.order(), new long[newLevels.size()], new long[newLevels.size()]);
+    var mapped = new Outcome(new long[newLevels.size()], new long[newLevels.size()], false);
     for (int i = 0; i < newLevels.size(); i++) {
       int oldIndex = Schedule.findPosition(oldLevels, newLevels.get(i).span().startMillis());
       if (oldIndex < oldLevels.size()
@@ -258,33 +298,14 @@ public final class EnergyProjection {
     return mapped;
   }
 
-  /** Returns the outcome of the first order that has the least {@code cost}. */
-  private Outcome findBestOutcome(List<Level> levels, ToLongFunction<Outcome> cost) {
+  private Outcome computeOutcome(UsableEnergy energy, List<Level> levels, long maxStepCount) {
     List<Flow> flows = listFlows(levels);
-    boolean reverses =
-        flows.stream().anyMatch(flow -> flow.direction() != flows.getFirst().direction());
-    List<Outcome> outcomes = new ArrayList<>();
-    for (SplitOrder order : SplitOrder.values()) {
-      outcomes.add(followFlows(presentEnergy.createCopy(), levels, flows, order));
-      if (!reverses
-          || outcomes.size() == maxOrderCount
-          || cost.applyAsLong(outcomes.getLast()) == 0) {
-        break;
-      }
-    }
-    return outcomes.stream().min(Comparator.comparingLong(cost)).orElseThrow();
-  }
-
-  private Outcome followFlows(
-      UsableEnergy energy, List<Level> levels, List<Flow> flows, SplitOrder order) {
-    stepCount += (flows.size() + 1) * (3L + arrivingEnd / 6);
-    var outcome = new Outcome(order, new long[levels.size()], new long[levels.size()]);
-    for (Flow flow : flows) {
-      long missingJoules = energy.moveEnergy(flow, order.getPriority(flow.direction()));
-      outcome.missingJoules()[flow.levelIndex()] += missingJoules;
-      if (flow.excessJoules() > 0 && !levels.get(flow.levelIndex()).isCandidate()) {
-        outcome.unreservedJoules()[flow.levelIndex()] += energy.reserveExcess(flow);
-      }
+    var plan = new EnergyPlan(energy, flows, maxStepCount);
+    stepCount += plan.getStepCount() + 60 + 3L * arrivingEnd;
+    var outcome = new Outcome(new long[levels.size()], new long[levels.size()], plan.hasExchange());
+    for (int i = 0; i < flows.size(); i++) {
+      outcome.missingJoules()[flows.get(i).levelIndex()] += plan.getMissingJoules(i);
+      outcome.unreservedJoules()[flows.get(i).levelIndex()] += plan.getUnreservedJoules(i);
     }
     return outcome;
   }
@@ -324,7 +345,7 @@ public final class EnergyProjection {
         var ramp = new Ramp(sign, sign * first, sign * last, upper - lower);
         if (ramp.getPeakWatts() > 0) {
           if (!ramps.isEmpty() && ramps.getFirst().sign() != sign) {
-            flows.add(createFlow(levelIndex, ramps, rows));
+            flows.add(createFlow(level, levelIndex, ramps, rows));
             ramps.clear();
           }
           ramps.add(ramp);
@@ -332,12 +353,12 @@ public final class EnergyProjection {
       }
     }
     if (!ramps.isEmpty()) {
-      flows.add(createFlow(levelIndex, ramps, rows));
+      flows.add(createFlow(level, levelIndex, ramps, rows));
     }
   }
 
   /** A split follows a ramp up to the sum of the power limits, and holds that sum above it. */
-  private Flow createFlow(int levelIndex, List<Ramp> ramps, Flow.Rows rows) {
+  private Flow createFlow(Level level, int levelIndex, List<Ramp> ramps, Flow.Rows rows) {
     Direction direction = ramps.getFirst().sign() > 0 ? Direction.EXPORT : Direction.IMPORT;
     long limitWatts = presentEnergy.sumLimitWatts(direction, rows);
     long peakWatts = 1;
@@ -353,6 +374,7 @@ public final class EnergyProjection {
         direction,
         joules,
         excessJoules,
+        !level.isCandidate(),
         Proportions.scaleUp(joules - excessJoules, 1000, peakWatts),
         rows);
   }

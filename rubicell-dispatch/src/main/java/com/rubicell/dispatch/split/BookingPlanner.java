@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * among them. It sees the fleet and the schedule at one journal time.
  */
 public final class BookingPlanner {
-  /** Every order of splits is tried for this many spans in about a millisecond. */
+  /** An instruction for now does not wait for exchanges in more spans than this. */
   private static final int MAX_URGENT_SPAN_COUNT = 128;
 
   private final Fleet fleet;
@@ -137,7 +137,7 @@ public final class BookingPlanner {
     List<List<Level>> levels = List.copyOf(newLevels.values());
     boolean isLarge = levels.stream().mapToInt(List::size).sum() > MAX_URGENT_SPAN_COUNT;
     if (isUrgent && isLarge) {
-      projections.forEach(EnergyProjection::limitToFirstOrder);
+      projections.forEach(EnergyProjection::disableExchanges);
     }
     List<List<EnergyDeficit>> deficits =
         new ArrayList<>(Collections.nCopies(levels.size(), List.of()));

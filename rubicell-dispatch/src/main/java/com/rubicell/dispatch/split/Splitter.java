@@ -116,7 +116,7 @@ public final class Splitter {
     if (infeasible.isPresent()) {
       return infeasible.get();
     }
-    bookings.recordInstruction(regionIndexes, profile.startMillis());
+    bookings.recordInstruction(regionIndexes);
     RegionSplit[] splits = new RegionSplit[regionCount];
     List<RegionHistory> histories =
         Arrays.stream(regionIndexes)

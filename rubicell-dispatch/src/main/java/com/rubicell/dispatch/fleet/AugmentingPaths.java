@@ -1,0 +1,218 @@
+package com.rubicell.dispatch.fleet;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Finds energy for a flow as a maximum-flow algorithm does. A path is a chain of flows. Along each
+ * edge, rows move towards one direction during its first flow, and back during its second, so only
+ * the first flow of a path changes its total.
+ */
+final class AugmentingPaths {
+  private static final int UNREACHED = -1;
+
+  /** A cycle that moves less gains nothing after rounding. */
+  private static final long MIN_CYCLE_JOULES = 100;
+
+  private final ShareTable table;
+  private final int flowCount;
+  private final int rowCount;
+
+  AugmentingPaths(ShareTable table) {
+    this.table = table;
+    flowCount = table.getFlowCount();
+    rowCount = table.getRowCount();
+  }
+
+  /** Gives a flow up to {@code joules} more, or makes room for that. Returns whether it could. */
+  boolean augmentFlow(int index, long joules) {
+    Direction direction = table.getDirection(index);
+    boolean[][] isVisited = new boolean[flowCount + 1][rowCount];
+    IntArrayList path = findPath(direction, index, flowCount, isVisited);
+    if (!path.isEmpty()) {
+      return applyPath(direction, path, listCapacities(direction, path), joules);
+    }
+    for (int importIndex = 1; importIndex < flowCount; importIndex++) {
+      BitSet fullRows = listFullRows(direction, importIndex, isVisited);
+      if (!fullRows.isEmpty()
+          && moveLosses(importIndex, fullRows, 10 * joules + MIN_CYCLE_JOULES)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the rows whose room stopped a search in the consecutive imports from {@code first}. */
+  private BitSet listFullRows(Direction direction, int first, boolean[][] isVisited) {
+    var rows = new BitSet();
+    for (int i = first; i < flowCount && table.getDirection(i) == Direction.IMPORT; i++) {
+      boolean[] near = isVisited[direction == Direction.IMPORT ? i : i + 1];
+      boolean[] far = isVisited[direction == Direction.IMPORT ? i + 1 : i];
+      for (int row = 0; row < rowCount; row++) {
+        if (near[row] && !far[row]) {
+          rows.set(row);
+        }
+      }
+      table.addSteps(rowCount / 4);
+    }
+    return rows;
+  }
+
+  /**
+   * An import's losses take room, so a row can store more if it exports less before, and imports
+   * less. Makes that change to {@code fullRows} along a cycle, and returns whether there was one.
+   */
+  private boolean moveLosses(int importIndex, BitSet fullRows, long joules) {
+    int exportIndex = importIndex;
+    while (exportIndex >= 0 && table.getDirection(exportIndex) == Direction.IMPORT) {
+      exportIndex--;
+    }
+    long[] roomJoules = new long[rowCount];
+    fullRows.stream()
+        .forEach(
+            row -> roomJoules[row] = table.getMaxChangeJoules(Direction.EXPORT, importIndex, row));
+    for (int earlier = importIndex - 1; earlier >= 0; earlier--) {
+      long sumJoules = 0;
+      for (int row = fullRows.nextSetBit(0); row >= 0; row = fullRows.nextSetBit(row + 1)) {
+        roomJoules[row] =
+            Math.clamp(table.getSlackJoules(Direction.IMPORT, earlier, row), 0, roomJoules[row]);
+        sumJoules +=
+            Math.min(roomJoules[row], table.getMaxChangeJoules(Direction.IMPORT, earlier, row));
+        table.addSteps(2);
+      }
+      if (earlier <= exportIndex
+          && sumJoules >= MIN_CYCLE_JOULES
+          && applyCycle(importIndex, earlier, exportIndex, fullRows, joules)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No other edge of the cycle may take back what {@code fullRows} keep after the export. */
+  private boolean applyCycle(
+      int importIndex, int earlier, int exportIndex, BitSet fullRows, long joules) {
+    boolean[][] isVisited = new boolean[flowCount + 1][rowCount];
+    fullRows.stream()
+        .forEach(row -> isVisited[exportIndex][row] = isVisited[exportIndex + 1][row] = true);
+    IntArrayList path = findPath(Direction.EXPORT, earlier, importIndex, isVisited);
+    if (path.isEmpty()) {
+      return false;
+    }
+    path.add(0, importIndex);
+    long[][] capacities = listCapacities(Direction.EXPORT, path);
+    for (int edge = 0; edge < capacities.length; edge++) {
+      boolean isReturn = path.getInt(edge) <= exportIndex && path.getInt(edge + 1) > exportIndex;
+      for (int row = 0; row < rowCount; row++) {
+        if (fullRows.get(row) ? isReturn : edge == 0) {
+          capacities[edge][row] = 0;
+        }
+      }
+    }
+    return applyPath(Direction.EXPORT, path, capacities, joules);
+  }
+
+  /**
+   * Returns a shortest path, or an empty list.
+   *
+   * @param isVisited by flow and row, what the search skips. It adds what it reaches
+   */
+  private IntArrayList findPath(Direction direction, int first, int last, boolean[][] isVisited) {
+    int[] parents = new int[flowCount + 1];
+    Arrays.fill(parents, UNREACHED);
+    parents[first] = first;
+    var queue = IntArrayList.of(first);
+    long stepCount = (long) flowCount * rowCount / 8;
+    for (int head = 0; head < queue.size() && parents[last] == UNREACHED; head++) {
+      int from = queue.getInt(head);
+      for (int row = 0; row < rowCount && parents[last] == UNREACHED; row++, stepCount++) {
+        if (isVisited[from][row] || table.getMaxChangeJoules(direction, from, row) == 0) {
+          continue;
+        }
+        isVisited[from][row] = true;
+        for (int step = 1; step >= -1; step -= 2) {
+          Direction slackDirection = step > 0 ? direction : direction.getOpposite();
+          for (int to = from + step;
+              to >= 0
+                  && to <= flowCount
+                  && !isVisited[to][row]
+                  && table.getSlackJoules(slackDirection, Math.min(to, to - step), row) > 0;
+              to += step, stepCount++) {
+            isVisited[to][row] = true;
+            if (parents[to] == UNREACHED
+                && table.getMaxChangeJoules(direction.getOpposite(), to, row) > 0) {
+              parents[to] = from;
+              queue.add(to);
+            }
+          }
+        }
+      }
+    }
+    table.addSteps(stepCount);
+    var path = new IntArrayList();
+    for (int index = last; parents[last] != UNREACHED; index = parents[index]) {
+      path.add(0, index);
+      if (index == first) {
+        break;
+      }
+    }
+    return path;
+  }
+
+  /** Returns, by edge and row, the stored joules that can move. */
+  private long[][] listCapacities(Direction direction, IntArrayList path) {
+    long[][] capacities = new long[path.size() - 1][rowCount];
+    for (int edge = 0; edge < capacities.length; edge++) {
+      int from = path.getInt(edge);
+      int to = path.getInt(edge + 1);
+      long[] joules = capacities[edge];
+      Arrays.setAll(
+          joules,
+          row ->
+              Math.min(
+                  table.getMaxChangeJoules(direction, from, row),
+                  table.getMaxChangeJoules(direction.getOpposite(), to, row)));
+      Direction slackDirection = to > from ? direction : direction.getOpposite();
+      // The losses of an import take room until the next export.
+      boolean isImporting = slackDirection == Direction.IMPORT;
+      for (int index = Math.min(from, to); index < Math.max(from, to); index++) {
+        isImporting &= table.getDirection(index) == Direction.IMPORT;
+        for (int row = 0; row < rowCount; row++) {
+          long slack = table.getSlackJoules(slackDirection, index, row);
+          joules[row] =
+              Math.clamp(isImporting ? UsableEnergy.deductLoss(slack) : slack, 0, joules[row]);
+        }
+        table.addSteps(rowCount);
+      }
+    }
+    return capacities;
+  }
+
+  /** Moves up to {@code joules} of the path's first flow. Returns whether it moved any. */
+  private boolean applyPath(
+      Direction direction, IntArrayList path, long[][] capacities, long joules) {
+    long storedJoules = table.convertToStored(path.getInt(0), joules);
+    for (long[] edgeCapacities : capacities) {
+      storedJoules = Math.min(storedJoules, Arrays.stream(edgeCapacities).sum());
+    }
+    var changedRows = new BitSet();
+    for (int edge = 0; edge < capacities.length; edge++) {
+      long remainingJoules = storedJoules;
+      for (int row = 0; row < rowCount && remainingJoules > 0; row++) {
+        long rowJoules = Math.min(remainingJoules, capacities[edge][row]);
+        if (rowJoules > 0) {
+          remainingJoules -= rowJoules;
+          changedRows.set(row);
+          table.changeShare(direction, path.getInt(edge), row, rowJoules);
+          table.changeShare(direction.getOpposite(), path.getInt(edge + 1), row, rowJoules);
+        }
+      }
+    }
+    for (int row : changedRows.stream().toArray()) {
+      path.forEach(index -> table.removeSurplus(index, row));
+      table.replayRow(row);
+    }
+    return storedJoules > 0;
+  }
+}

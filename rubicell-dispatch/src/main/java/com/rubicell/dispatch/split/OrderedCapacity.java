@@ -1,0 +1,103 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Proportions;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.WaterFilling;
+import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+
+/** Restricts a split to the batteries whose use leaves the most energy for later bookings. */
+final class OrderedCapacity {
+  private OrderedCapacity() {}
+
+  /**
+   * Returns little more than {@code requiredWatts} of {@code limits}, on the batteries with the
+   * longest time to go. Deprioritized links stay as a last resort.
+   *
+   * @param joules the usable energy by offset
+   * @param joulesByGroup if not empty, the proportions in which groups of batteries share the power
+   */
+  static Capacity selectBatteries(
+      Region region,
+      Capacity limits,
+      long[] joules,
+      Long2LongMap joulesByGroup,
+      long requiredWatts,
+      long durationMillis) {
+    long seconds = Math.ceilDiv(durationMillis, 1000);
+    long[] watts = region.listLimitWatts(limits.direction(), _ -> true);
+    long[] maxShares = new long[limits.offsetCount()];
+    Arrays.setAll(maxShares, i -> isDeprioritized(limits, i) ? 0 : limits.getWatts(i) * seconds);
+    long[] shares = new long[maxShares.length];
+    long missingJoules = requiredWatts * seconds;
+    if (!joulesByGroup.isEmpty()) {
+      fillGroups(shares, region, joulesByGroup, missingJoules, maxShares, joules, watts);
+      missingJoules -= Arrays.stream(shares).sum();
+    }
+    // The second pass takes energy that the batteries are not sure to have.
+    for (int pass = 0; pass < 2 && missingJoules > 0; pass++) {
+      long[] addedShares = new long[shares.length];
+      long[] remainingJoules = new long[shares.length];
+      for (int i = 0; i < shares.length; i++) {
+        addedShares[i] =
+            (pass == 0 ? Math.clamp(joules[i], 0, maxShares[i]) : maxShares[i]) - shares[i];
+        remainingJoules[i] = joules[i] - shares[i];
+      }
+      missingJoules =
+          new WaterFilling().reduceShares(addedShares, missingJoules, remainingJoules, watts);
+      Arrays.setAll(shares, i -> shares[i] + addedShares[i]);
+    }
+    return limits.replaceWatts(
+        offset ->
+            isDeprioritized(limits, offset)
+                ? limits.getWatts(offset)
+                : Math.min(
+                    limits.getWatts(offset),
+                    shares[offset] == 0
+                        ? 0
+                        : Math.max(
+                            Capacity.MIN_WATTS, (int) Math.ceilDiv(shares[offset], seconds))));
+  }
+
+  private static void fillGroups(
+      long[] shares,
+      Region region,
+      Long2LongMap joulesByGroup,
+      long requiredJoules,
+      long[] maxShares,
+      long[] joules,
+      long[] watts) {
+    long plannedJoules = Math.max(requiredJoules, joulesByGroup.values().longStream().sum());
+    Long2ObjectOpenHashMap<IntArrayList> offsetsByGroup = new Long2ObjectOpenHashMap<>();
+    for (int offset = 0; offset < shares.length; offset++) {
+      if (maxShares[offset] > 0) {
+        offsetsByGroup
+            .computeIfAbsent(region.getGroupKey(offset), _ -> new IntArrayList())
+            .add(offset);
+      }
+    }
+    for (var entry : offsetsByGroup.long2ObjectEntrySet()) {
+      IntArrayList offsets = entry.getValue();
+      long[] groupShares =
+          offsets.intStream().mapToLong(i -> Math.clamp(joules[i], 0, maxShares[i])).toArray();
+      new WaterFilling()
+          .reduceShares(
+              groupShares,
+              Proportions.scaleValue(
+                  joulesByGroup.get(entry.getLongKey()), requiredJoules, plannedJoules),
+              offsets.intStream().mapToLong(i -> joules[i]).toArray(),
+              offsets.intStream().mapToLong(i -> watts[i]).toArray());
+      for (int i = 0; i < groupShares.length; i++) {
+        shares[offsets.getInt(i)] = groupShares[i];
+      }
+    }
+  }
+
+  private static boolean isDeprioritized(Capacity capacity, int offset) {
+    return capacity.getLinkClass(offset) == RegionAvailability.DEPRIORITIZED_LINK_CLASS;
+  }
+}

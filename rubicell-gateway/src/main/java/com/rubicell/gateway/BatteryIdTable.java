@@ -23,6 +23,9 @@ final class BatteryIdTable {
   /** Open addressing, at most half full. A bucket holds an id's number plus 1, or 0. */
   private int[] buckets = new int[2];
 
+  /** The successor of the last result, which is tried before the hash. */
+  private int expectedNumber;
+
   int getIdCount() {
     return offsets.size() - 1;
   }
@@ -34,6 +37,20 @@ final class BatteryIdTable {
 
   /** Returns the number of an id, and adds the id if it is new. */
   int internId(byte[] bytes, int start, int end) {
+    int number =
+        expectedNumber < getIdCount() && hasId(expectedNumber, bytes, start, end)
+            ? expectedNumber
+            : findOrAddId(bytes, start, end);
+    expectedNumber = number + 1;
+    return number;
+  }
+
+  private boolean hasId(int number, byte[] bytes, int start, int end) {
+    return Arrays.equals(
+        text, offsets.getInt(number), offsets.getInt(number + 1), bytes, start, end);
+  }
+
+  private int findOrAddId(byte[] bytes, int start, int end) {
     int bucket = findBucket(bytes, start, end);
     if (buckets[bucket] != 0) {
       return buckets[bucket] - 1;
@@ -61,14 +78,7 @@ final class BatteryIdTable {
     }
     int mask = buckets.length - 1;
     int bucket = (int) HashCommon.mix(hash) & mask;
-    while (buckets[bucket] != 0
-        && !Arrays.equals(
-            text,
-            offsets.getInt(buckets[bucket] - 1),
-            offsets.getInt(buckets[bucket]),
-            bytes,
-            start,
-            end)) {
+    while (buckets[bucket] != 0 && !hasId(buckets[bucket] - 1, bytes, start, end)) {
       bucket = (bucket + 1) & mask;
     }
     return bucket;

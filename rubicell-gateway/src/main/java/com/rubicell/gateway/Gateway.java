@@ -54,7 +54,6 @@ public final class Gateway {
   final ReadingSubmitter submitter;
   final BatteryClocks clocks;
   final GatewayDelivery delivery;
-  final SubmissionEnrolments enrolments;
   final ReadingUploader uploader;
 
   /** Set by {@link ConnectionShedder}. */
@@ -89,8 +88,7 @@ public final class Gateway {
     leaderTracker = new LeaderTracker(environment, settings);
     revocationFollower = new RevocationFollower(environment, leaderTracker, revocations::revoke);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes, gatewaySource);
-    enrolments = new SubmissionEnrolments(delivery);
-    uploader = new ReadingUploader(environment, settings, leaderTracker, enrolments, submitter);
+    uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
     clocks = new BatteryClocks();
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);

@@ -13,6 +13,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,7 @@ final class ReadingSubmitter implements UploadListener {
   // The message that is being submitted.
   private final ReadingColumns readings = new ReadingColumns();
   private final IntArrayList numberByRow = new IntArrayList();
+  private final List<BatteryEnrolment> enrolmentByRow = new ArrayList<>();
   private @Nullable DeviceConnection source;
   private @Nullable HeldMessage held;
   private int packetId;
@@ -123,7 +126,7 @@ final class ReadingSubmitter implements UploadListener {
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     readings.clear();
     numberByRow.clear();
-    gateway.enrolments.clearEnrolments();
+    enrolmentByRow.clear();
     for (int row = 0; row < received.getReadingCount(); row++) {
       addReading(received, row);
     }
@@ -136,7 +139,8 @@ final class ReadingSubmitter implements UploadListener {
         isBacklog,
         getSource().checksReasonCodes() && !isCutOff(),
         computeLastDueSecond(isFirstTransmission),
-        readings);
+        readings,
+        enrolmentByRow);
     if (held != null && held.readings.getReadingCount() > 0) {
       scheduleRetry(held);
     }
@@ -162,10 +166,9 @@ final class ReadingSubmitter implements UploadListener {
         received.getEnergyJoules(row),
         received.getInstructionIndex(row));
     numberByRow.add(number);
+    enrolmentByRow.add(enrolment);
     oldestSecond = Math.min(oldestSecond, second);
-    if (session == null) {
-      gateway.enrolments.addEnrolment(enrolment);
-    } else if (isLive) {
+    if (session != null && isLive) {
       gateway.clocks.recordReading(getSource(), session, second, journalSecond);
     }
   }

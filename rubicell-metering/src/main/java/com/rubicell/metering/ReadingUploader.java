@@ -83,7 +83,8 @@ public final class ReadingUploader {
       boolean backlog,
       boolean defersOnStall,
       long lastDueSecond,
-      ReadingColumns readings) {
+      ReadingColumns readings,
+      List<? extends ReadingEnrolment> enrolmentByRow) {
     int readingCount = readings.getReadingCount();
     if (readingCount > MAX_SUBMISSION_READINGS) {
       throw new IllegalArgumentException(
@@ -96,11 +97,11 @@ public final class ReadingUploader {
     int slot = submissions.allocateSlot(token, readingCount);
     long journalSecond = getJournalSecond();
     for (int row = 0; row < readingCount; row++) {
-      int batteryIndex = readings.getBatteryIndex(row);
-      ReadingRefusal refusal = validator.findRefusal(readings, row, journalSecond);
+      ReadingEnrolment battery = enrolmentByRow.get(row);
+      ReadingRefusal refusal = validator.findRefusal(readings, row, battery, journalSecond);
       if (refusal == null) {
         listener.handleReadingValid(row);
-        UploadQueue queue = getQueue(batteryIndex, backlog);
+        UploadQueue queue = getQueue(battery.shard(), backlog);
         if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
           deferReading(slot, row, ReadingDeferral.SHARD_UNAVAILABLE);
         } else {
@@ -108,7 +109,8 @@ public final class ReadingUploader {
         }
       } else if (validator.isFinal(refusal, readings.getSecond(row))) {
         refusedCount++;
-        submissions.refuseReading(slot, batteryIndex, readings.getSecond(row), refusal);
+        submissions.refuseReading(
+            slot, readings.getBatteryIndex(row), readings.getSecond(row), refusal);
       } else {
         deferReading(slot, row, ReadingDeferral.UNDECIDED);
       }
@@ -191,8 +193,8 @@ public final class ReadingUploader {
         });
   }
 
-  private UploadQueue getQueue(int batteryIndex, boolean backlog) {
-    ShardQueues shard = getShardQueues(enrolment.getShard(batteryIndex));
+  private UploadQueue getQueue(int shardIndex, boolean backlog) {
+    ShardQueues shard = getShardQueues(shardIndex);
     return backlog ? shard.backlog() : shard.live();
   }
 

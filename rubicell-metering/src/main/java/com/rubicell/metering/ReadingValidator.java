@@ -54,24 +54,24 @@ final class ReadingValidator {
   }
 
   /** Returns the reason to refuse the reading at {@code row}, or null if it is valid. */
-  @Nullable ReadingRefusal findRefusal(ReadingColumns readings, int row, long journalSecond) {
-    int batteryIndex = readings.getBatteryIndex(row);
+  @Nullable ReadingRefusal findRefusal(
+      ReadingColumns readings, int row, ReadingEnrolment battery, long journalSecond) {
     long second = readings.getSecond(row);
     if (second > journalSecond + MAX_LEAD_SECONDS) {
       return ReadingRefusal.IN_FUTURE;
     }
-    if (second < settlementStartSecond || second < enrolment.getEnrolledSecond(batteryIndex)) {
+    if (second < settlementStartSecond || second < battery.enrolmentSecond()) {
       return ReadingRefusal.BEFORE_ENROLMENT;
     }
 
-    if (second >= enrolment.getRetirementSecond(batteryIndex)) {
+    if (second >= battery.retirementSecond()) {
       return ReadingRefusal.AFTER_RETIREMENT;
     }
     if (second < journalSecond - CORRECTION_HORIZON_SECONDS) {
       return ReadingRefusal.PAST_CORRECTION_HORIZON;
     }
     long energyJoules = readings.getEnergyJoules(row);
-    int ratedWatts = enrolment.getRatedWatts(batteryIndex, second, energyJoules < 0);
+    int ratedWatts = battery.getRatedWatts(second, energyJoules < 0);
     if ((Math.abs(energyJoules) - METER_STEP_JOULES) * 100 > ratedWatts * MAX_PERCENT_OF_RATING) {
       return ReadingRefusal.EXCEEDS_RATING;
     }

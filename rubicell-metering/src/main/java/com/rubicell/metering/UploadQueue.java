@@ -66,7 +66,9 @@ final class UploadQueue {
   }
 
   void addReading(ReadingColumns readings, int row, int slot, boolean isEarly) {
-    openEarlyRows.set(openSlots.size(), isEarly);
+    if (isEarly) {
+      openEarlyRows.set(openSlots.size());
+    }
     openReadings.addReading(
         readings.getBatteryIndex(row),
         readings.getSecond(row),

@@ -33,6 +33,28 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
 
   record Reading(int batteryIndex, long second, int energyJoules) {}
 
+  private record Enrolment(int batteryIndex) implements ReadingEnrolment {
+    @Override
+    public int shard() {
+      return batteryIndex % 2;
+    }
+
+    @Override
+    public long enrolmentSecond() {
+      return ENROLLED_SECOND;
+    }
+
+    @Override
+    public long retirementSecond() {
+      return batteryIndex == RETIRED_BATTERY_INDEX ? START_SECOND : Long.MAX_VALUE;
+    }
+
+    @Override
+    public int getRatedWatts(long second, boolean isImport) {
+      return isImport ? 3000 : 5000;
+    }
+  }
+
   final Simulation simulation = new Simulation(1);
   final List<Long> committedTokens = new ArrayList<>();
   final List<ReadingRefusal> refusals = new ArrayList<>();
@@ -107,7 +129,12 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
             columns.addReading(
                 reading.batteryIndex(), reading.second(), reading.energyJoules(), 0));
     uploader.submitReadings(
-        ++nextToken, backlog, /* defersOnStall= */ false, lastDueSecond, columns);
+        ++nextToken,
+        backlog,
+        /* defersOnStall= */ false,
+        lastDueSecond,
+        columns,
+        readings.stream().map(reading -> new Enrolment(reading.batteryIndex())).toList());
     return nextToken;
   }
 
@@ -159,26 +186,6 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   @Override
   public long getJournalTimeMillis() {
     return simulation.getTimeMillis();
-  }
-
-  @Override
-  public int getShard(int batteryIndex) {
-    return batteryIndex % 2;
-  }
-
-  @Override
-  public long getEnrolledSecond(int batteryIndex) {
-    return ENROLLED_SECOND;
-  }
-
-  @Override
-  public long getRetirementSecond(int batteryIndex) {
-    return batteryIndex == RETIRED_BATTERY_INDEX ? START_SECOND : Long.MAX_VALUE;
-  }
-
-  @Override
-  public int getRatedWatts(int batteryIndex, long second, boolean isImport) {
-    return isImport ? 3000 : 5000;
   }
 
   @Override

@@ -143,26 +143,6 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   @Override
-  public int getShard(int batteryIndex) {
-    return getEnrolment(batteryIndex).shard();
-  }
-
-  @Override
-  public long getEnrolledSecond(int batteryIndex) {
-    return getEnrolment(batteryIndex).enrolmentSecond();
-  }
-
-  @Override
-  public long getRetirementSecond(int batteryIndex) {
-    return getEnrolment(batteryIndex).retirementSecond();
-  }
-
-  @Override
-  public int getRatedWatts(int batteryIndex, long second, boolean isImport) {
-    return getEnrolment(batteryIndex).getRatedWatts(second, isImport);
-  }
-
-  @Override
   public long getConfirmedTimeMillis() {
     return clock.getGrantJournalTimeMillis();
   }
@@ -500,14 +480,6 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private @Nullable BatterySession findSession(int batteryIndex) {
     return batteryIndex < sessionsByBattery.length ? sessionsByBattery[batteryIndex] : null;
-  }
-
-  private BatteryEnrolment getEnrolment(int batteryIndex) {
-    BatterySession session = findSession(batteryIndex);
-    if (session == null) {
-      throw new IllegalArgumentException("batteryIndex " + batteryIndex + " has no session");
-    }
-    return session.getEnrolment();
   }
 
   private GatewayRegion getRegion(int regionIndex) {

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.message;
 
+import com.rubicell.metering.ReadingEnrolment;
 import com.rubicell.protocol.Since;
 import java.util.List;
 
@@ -26,7 +27,8 @@ public record BatteryEnrolment(
     long retirementSecond,
     @Since(3) boolean isRetirementPending,
     String hubId,
-    List<FormerRating> formerRatings) {
+    List<FormerRating> formerRatings)
+    implements ReadingEnrolment {
   public static final long NOT_RETIRED = Long.MAX_VALUE;
 
   /**
@@ -42,6 +44,7 @@ public record BatteryEnrolment(
   }
 
   /** Returns the greatest import or export rating that was in force during {@code second}. */
+  @Override
   public int getRatedWatts(long second, boolean isImport) {
     int ratedWatts = isImport ? maxChargeWatts : maxDischargeWatts;
     for (int i = 0; i < formerRatings.size() && second <= formerRatings.get(i).lastSecond(); i++) {

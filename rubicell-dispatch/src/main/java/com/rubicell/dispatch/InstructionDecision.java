@@ -377,7 +377,7 @@ final class InstructionDecision {
             .getSchedule()
             .findAssignment(regionIndex)
             .filter(assignment -> assignment.instructionIndex() == instructionIndex)
-            .filter(assignment -> assignment.profile().hasPowerAfter(timeMillis))
+            .filter(assignment -> assignment.holdsBatteryAfter(timeMillis))
             .isPresent();
   }
 

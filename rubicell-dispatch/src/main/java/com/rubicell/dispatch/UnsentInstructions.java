@@ -130,7 +130,7 @@ public final class UnsentInstructions {
     if (assignment.setpointIndex() == ownerIndex
         && Arrays.stream(assignment.split().levelWatts()).allMatch(watts -> watts == 0)) {
       previous
-          .filter(stopped -> stopped.profile().hasPowerAfter(assignment.timeMillis()))
+          .filter(stopped -> stopped.holdsBatteryAfter(assignment.timeMillis()))
           .ifPresent(progress::addStoppedAssignment);
     }
   }

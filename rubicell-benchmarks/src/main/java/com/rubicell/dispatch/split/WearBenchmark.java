@@ -223,12 +223,14 @@ public final class WearBenchmark {
     var accepted = Schedule.Level.createCandidate(0, level, level.getSpan());
     RegionSplit split =
         splitter
-            .splitLevel(accepted, Long.MAX_VALUE, 0, Splitter.Cause.NEW_LEVEL, timeMillis)
+            .splitLevel(
+                accepted, Long.MAX_VALUE, Correction.NONE, Splitter.Cause.NEW_LEVEL, timeMillis)
             .split();
     if (stepMillis >= Rotation.INTERVAL_MILLIS) {
       split =
           splitter
-              .splitLevel(accepted, Long.MAX_VALUE, 0, Splitter.Cause.ROTATION, timeMillis)
+              .splitLevel(
+                  accepted, Long.MAX_VALUE, Correction.NONE, Splitter.Cause.ROTATION, timeMillis)
               .split();
     }
     state.getSchedule().setAssignment(new Schedule.Assignment(1, 1, 1, timeMillis, level, split));

@@ -373,7 +373,12 @@ final class GatewayDeliveryTest {
     cluster.runForMillis(2500);
 
     List<RegionTelemetry> regions = cluster.awaitLeader().coordinator.getRegionTelemetry();
-    assertEquals(new RegionTelemetry(0, 0, 10, RegionOutput.ZERO), regions.getFirst());
+    RegionOutput zero = RegionOutput.ZERO;
+    var idleHomes = new RegionOutput.Homes(0, 0, 0, 0, 0, 0, 10);
+    assertEquals(
+        new RegionTelemetry(
+            0, 0, 10, new RegionOutput(0, 0, idleHomes, zero.unresponsive(), zero.response())),
+        regions.getFirst());
     assertEquals(new RegionTelemetry(1, 10_045, 10, regions.get(1).output()), regions.getLast());
     assertEquals(10_045, regions.get(1).output().deliveredWatts());
     assertEquals(10_045, regions.get(1).output().response().maxCommandWatts());

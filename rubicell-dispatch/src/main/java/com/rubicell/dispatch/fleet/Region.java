@@ -234,18 +234,17 @@ public final class Region {
     return counts;
   }
 
-  /**
-   * Returns whether a battery that is excluded, or has left the region, has a setpoint other than
-   * 0.
-   */
+  /** Returns whether a battery that is excluded, or has left the region, is held or has power. */
   public boolean hasSetpointOutOfService(RegionSplit split, int firstPointIndex) {
     return streamOffsetsOutOfService().findAny().isPresent()
-        && IntStream.range(firstPointIndex, split.levelWatts().length)
-            .mapToObj(split::decodeSetpoints)
-            .anyMatch(
-                setpoints ->
-                    streamOffsetsOutOfService()
-                        .anyMatch(offset -> offset < setpoints.length && setpoints[offset] != 0));
+        && (streamOffsetsOutOfService().anyMatch(split.decodeHeld()::get)
+            || IntStream.range(firstPointIndex, split.levelWatts().length)
+                .mapToObj(split::decodeSetpoints)
+                .anyMatch(
+                    setpoints ->
+                        streamOffsetsOutOfService()
+                            .anyMatch(
+                                offset -> offset < setpoints.length && setpoints[offset] != 0)));
   }
 
   private IntStream streamOffsetsOutOfService() {

@@ -31,6 +31,11 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
         instruction.startMillis(), instruction.pointOffsetsMillis(), split.levelWatts());
   }
 
+  /** Returns whether this is the profile of {@link #createStop}, which releases every battery. */
+  public boolean isStop() {
+    return new ProfilePoints(offsetsMillis, watts).isCease();
+  }
+
   public Span getSpan() {
     return new Span(startMillis, getEndMillis());
   }

@@ -93,6 +93,12 @@ public final class Schedule {
       startIndex = Math.max(startIndex, instructionIndex);
     }
 
+    /** Returns whether a battery has power, or is held at 0 W, after {@code afterMillis}. */
+    public boolean holdsBatteryAfter(long afterMillis) {
+      return profile.hasPowerAfter(afterMillis)
+          || (afterMillis < profile.getEndMillis() && split.countHeld() > 0);
+    }
+
     public RegionSetpoints toRegionSetpoints() {
       List<ColumnSelector> selectors = new ArrayList<>();
       return new RegionSetpoints(

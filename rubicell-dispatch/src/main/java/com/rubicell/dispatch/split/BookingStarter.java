@@ -76,7 +76,7 @@ public final class BookingStarter {
    * because a battery has missed the entry that ended them.
    */
   private boolean stopAssignment(Assignment assignment, long timeMillis) {
-    if (!assignment.profile().hasPowerAfter(timeMillis)
+    if (!assignment.holdsBatteryAfter(timeMillis)
         && !delivery.isStopRequested(
             new DeliveryKey(assignment.split().regionIndex(), assignment.setpointIndex()))) {
       return false;

@@ -7,14 +7,29 @@ import java.util.Arrays;
 /**
  * How a region's setpoints differ from its level: they cover the level less {@code releasedWatts},
  * raised by {@code trimThousandths}.
+ *
+ * @param releasedWatts the region's output if no battery is held
+ * @param homeWatts by how much each held battery lowers that
  */
-public record Correction(int trimThousandths, long releasedWatts) {
-  public static final Correction NONE = new Correction(0, 0);
+public record Correction(int trimThousandths, long releasedWatts, int homeWatts) {
+  public static final Correction NONE = new Correction(0, 0, 0);
 
   /** Gives the correction for a region's level at a time. */
   @FunctionalInterface
   public interface Source {
     Correction selectCorrection(int regionIndex, Profile level, long timeMillis);
+  }
+
+  /** Returns the correction of a split that holds {@code heldCount} batteries. */
+  Correction applyHeldCount(int heldCount) {
+    return new Correction(trimThousandths, releasedWatts - (long) homeWatts * heldCount, 0);
+  }
+
+  /** As {@link #subtractReleased}, for a re-split. It passes 0 W at other times than the level. */
+  Profile computeRemainder(Profile level, long timeMillis) {
+    return releasedWatts == 0
+        ? level
+        : subtractReleased(level).divideAtZero().dropSegmentsBefore(timeMillis);
   }
 
   /** Returns the part of a level that the batteries with setpoints must deliver. */

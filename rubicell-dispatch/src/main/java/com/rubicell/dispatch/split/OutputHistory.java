@@ -4,6 +4,7 @@ import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Proportions;
 import java.math.BigInteger;
+import java.util.function.ToLongFunction;
 
 /**
  * One sample a second of a region's sums, and the bounds that they put on its gain and its released
@@ -20,6 +21,7 @@ final class OutputHistory {
   private static final int MIN_WINDOW_LENGTH = 4;
   private static final int MAX_WINDOW_LENGTH = 256;
   private static final int MAX_DELAY_SECONDS = 60;
+  private static final int DELAY_STEP_COUNT = 3;
 
   /** A sample describes setpoints that are up to this old. */
   private static final int REPORT_DELAY_SECONDS = 3;
@@ -53,9 +55,10 @@ final class OutputHistory {
       long outputWatts,
       long minCommandWatts,
       long maxCommandWatts,
-      int responseSeconds,
+      long responseJoules,
       long stepJoules,
-      long releasedWatts,
+      long unheldWatts,
+      int unknownCount,
       long releasedStepJoules,
       int reportingCount) {}
 
@@ -102,24 +105,32 @@ final class OutputHistory {
    */
   record GainEvidence(Bounds bounds, long minOutputWatts, long maxCommandWatts) {}
 
-  void addSample(RegionOutput output, int reportingCount) {
+  /** Returns whether so few batteries are late that those count as lost. */
+  static boolean countsLateAsLost(RegionOutput output) {
     RegionOutput.Response response = output.response();
     // If many batteries are late, that is no failure of a few, and they will all respond.
-    long lateWatts = response.overdueWatts() + response.slowWatts();
-    long pendingWatts =
-        lateWatts * MAX_LATE_DIVISOR > Math.abs(response.commandWatts())
-            ? response.overdueWatts()
-            : 0;
+    return (response.overdueWatts() + response.slowWatts()) * MAX_LATE_DIVISOR
+        <= Math.abs(response.commandWatts() + output.unresponsive().commandWatts());
+  }
+
+  void addSample(RegionOutput output, int reportingCount) {
+    RegionOutput.Response response = output.response();
+    RegionOutput.Homes homes = output.homes();
+    boolean isLateLost = countsLateAsLost(output);
+    long pendingWatts = isLateLost ? 0 : response.overdueWatts();
     samples[nextIndex] =
         new Sample(
             response.commandWatts(),
             response.outputWatts(),
             response.minCommandWatts() - pendingWatts,
             response.maxCommandWatts() + pendingWatts,
-            Math.min(response.responseSeconds(), MAX_DELAY_SECONDS),
+            response.responseJoules() + 2 * pendingWatts * MAX_DELAY_SECONDS,
             estimateStepJoules(response.coarseMeterCount()),
-            output.releasedWatts(),
-            estimateStepJoules(output.coarseReleasedCount()),
+            homes.releasedWatts()
+                + homes.displacedWatts()
+                + (isLateLost ? output.unresponsive().outputWatts() : 0),
+            homes.unknownCount(),
+            estimateStepJoules(homes.coarseReleasedCount()),
             reportingCount);
     nextIndex = (nextIndex + 1) % CAPACITY;
     sampleCount = Math.min(sampleCount + 1, CAPACITY);
@@ -131,8 +142,11 @@ final class OutputHistory {
     gainSampleCount = -REPORT_DELAY_SECONDS;
   }
 
-  /** A home whose readings have stopped still has its output, so their lack bounds nothing. */
-  Bounds boundReleasedWatts() {
+  /**
+   * Bounds the released plus the displaced output, with {@code homeWatts} for each unknown home. A
+   * home whose readings have stopped still has its output, so their lack bounds nothing.
+   */
+  Bounds boundUnheldWatts(int homeWatts) {
     Bounds bounds = Bounds.NONE;
     long reportingCount = 0;
     for (int age = 0; age < Math.min(sampleCount, RECONNECTION_SECONDS); age++) {
@@ -143,7 +157,8 @@ final class OutputHistory {
       if (100L * getSample(age).reportingCount() < MIN_REPORTING_PERCENT * reportingCount) {
         break;
       }
-      if (window.addValue(getSample(age).releasedWatts())) {
+      Sample sample = getSample(age);
+      if (window.addValue(sample.unheldWatts() + (long) homeWatts * sample.unknownCount())) {
         long meanWatts = window.sum / window.length;
         long marginWatts =
             Math.ceilDiv(
@@ -169,7 +184,8 @@ final class OutputHistory {
     long minJoules = 0;
     long maxJoules = 0;
     int changeCount = 0;
-    int responseSeconds = 0;
+    long responseJoules = 0;
+    long rangeWatts = 0;
     for (int age = 0; age < Math.min(gainSampleCount, MAX_WINDOW_LENGTH); age++) {
       Sample sample = getSample(age);
       if (sign * sample.commandWatts() < Capacity.MIN_WATTS) {
@@ -178,7 +194,8 @@ final class OutputHistory {
       minJoules += sign * (sign > 0 ? sample.minCommandWatts() : sample.maxCommandWatts());
       maxJoules += sign * (sign > 0 ? sample.maxCommandWatts() : sample.minCommandWatts());
       changeCount += age > 0 && sample.commandWatts() != getSample(age - 1).commandWatts() ? 1 : 0;
-      responseSeconds = Math.max(responseSeconds, sample.responseSeconds());
+      responseJoules += sample.responseJoules();
+      rangeWatts += sample.maxCommandWatts() - sample.minCommandWatts();
       commands.addValue(sign * sample.commandWatts());
       outputs.addValue(sign * sample.outputWatts());
       if (!errors.addValue(sign * (sample.outputWatts() - sample.commandWatts()))) {
@@ -193,11 +210,12 @@ final class OutputHistory {
               marginJoules + errors.getTrend() * Math.max(2, 4 * TREND_SECONDS / errors.length),
               minJoules,
               maxJoules);
+      int responseSeconds =
+          Math.clamp(Math.ceilDiv(responseJoules, Math.max(1, rangeWatts)), 0, MAX_DELAY_SECONDS);
       if (4 * changeCount >= Math.max(errors.length, 4 * MIN_WINDOW_LENGTH)
           && errors.length > responseSeconds / 2
           && errors.length + responseSeconds <= sampleCount) {
-        Bounds delayed =
-            boundDelayedGain(sign, outputs, marginJoules, commands.sum, responseSeconds);
+        Bounds delayed = boundDelayedGain(sign, commands, marginJoules, responseSeconds);
         next = next.overlaps(delayed) ? next.intersect(delayed) : next;
       }
       if (!evidence.bounds().overlaps(next)) {
@@ -218,19 +236,38 @@ final class OutputHistory {
 
   /**
    * While commands keep changing, no battery's range ever narrows. But a window's output is still
-   * the response to an equally long window of commands, up to {@code maxDelaySeconds} earlier.
+   * the response to an equally long window of commands, up to {@code delaySeconds} earlier. Weights
+   * that fall towards both ends suppress the responses that are only partly in the window.
    */
-  private Bounds boundDelayedGain(
-      int sign, Window outputs, long marginJoules, long commandJoules, int maxDelaySeconds) {
+  private Bounds boundDelayedGain(int sign, Window commands, long marginJoules, int delaySeconds) {
+    int length = commands.length;
     var sums = new Window();
-    long joules = commandJoules;
-    sums.addValue(joules);
-    for (int age = 0; age < maxDelaySeconds; age++) {
-      joules +=
-          sign * (getSample(age + outputs.length).commandWatts() - getSample(age).commandWatts());
-      sums.addValue(joules);
+    for (int step = 0; step <= DELAY_STEP_COUNT; step++) {
+      sums.addValue(
+          sign * sumWeighted(Sample::commandWatts, length, delaySeconds * step / DELAY_STEP_COUNT));
     }
-    return divideEnergy(outputs.sum, marginJoules, sums.min, sums.max).preferMiddle();
+    // Batteries differ in their delays, which matters in a window that is not much longer.
+    long spreadJoules =
+        commands.getRange() * 2 * delaySeconds * delaySeconds * delaySeconds / length / length;
+    return divideEnergy(
+            sign * sumWeighted(Sample::outputWatts, length, 0),
+            marginJoules + spreadJoules,
+            sums.min,
+            sums.max)
+        .preferMiddle();
+  }
+
+  /**
+   * Returns the energy of {@code length} samples from {@code firstAge}, with triangular weights.
+   */
+  private long sumWeighted(ToLongFunction<Sample> wattsGetter, int length, int firstAge) {
+    long sum = 0;
+    for (int index = 0; index < length; index++) {
+      sum +=
+          (2L * Math.min(index, length - 1 - index) + 1)
+              * wattsGetter.applyAsLong(getSample(firstAge + index));
+    }
+    return 2 * sum / length;
   }
 
   private static Bounds divideEnergy(

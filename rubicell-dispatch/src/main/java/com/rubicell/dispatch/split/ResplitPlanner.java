@@ -129,15 +129,13 @@ public final class ResplitPlanner {
     }
     Correction correction =
         corrections.selectCorrection(regionIndex, accepted.profile(), timeMillis);
-    int trimThousandths = correction.trimThousandths();
-    Schedule.Level level =
-        subtractReleased(
-            accepted.getRemainder(timeMillis, assignment.profile().getEndMillis()),
-            correction,
-            timeMillis);
+    Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());
+    Profile remainder =
+        correction
+            .applyHeldCount(assignment.split().countHeld())
+            .computeRemainder(level.profile(), timeMillis);
     Region region = state.getFleet().getRegion(regionIndex);
-    long levelWatts = level.profile().computeWatts(timeMillis);
-    if (startRotationIfDue(regionIndex, Long.signum(levelWatts), timeMillis)
+    if (startRotationIfDue(regionIndex, Long.signum(remainder.computeWatts(timeMillis)), timeMillis)
         && rotateBatteries(level, assignment, correction, timeMillis)) {
       return true;
     }
@@ -154,7 +152,8 @@ public final class ResplitPlanner {
               correction,
               needsRefinement(assignment) || omitsArrival(region, assignment)
                   ? Misfit.MATERIAL
-                  : assessMisfit(region, level.profile(), trimThousandths, assignment, timeMillis));
+                  : assessMisfit(
+                      region, remainder, correction.trimThousandths(), assignment, timeMillis));
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
@@ -170,12 +169,7 @@ public final class ResplitPlanner {
       appendSplit(
           level,
           splitter.splitLevel(
-              level,
-              assignment.startIndex(),
-              trimThousandths,
-              Splitter.Cause.CORRECTION,
-              timeMillis),
-          correction,
+              level, assignment.startIndex(), correction, Splitter.Cause.CORRECTION, timeMillis),
           timeMillis);
       return true;
     }
@@ -297,32 +291,7 @@ public final class ResplitPlanner {
     Correction correction =
         corrections.selectCorrection(level.regionIndex(), level.profile(), timeMillis);
     appendSplit(
-        level,
-        splitter.splitLevel(
-            subtractReleased(level, correction, timeMillis),
-            startIndex,
-            correction.trimThousandths(),
-            cause,
-            timeMillis),
-        correction,
-        timeMillis);
-  }
-
-  /** Returns the part of a level that is split, which passes 0 W at other times than the level. */
-  private static Schedule.Level subtractReleased(
-      Schedule.Level level, Correction correction, long timeMillis) {
-    return correction.releasedWatts() == 0
-        ? level
-        : new Schedule.Level(
-            level.regionIndex(),
-            level.instructionIndex(),
-            level.issuedAtMillis(),
-            correction
-                .subtractReleased(level.profile())
-                .divideAtZero()
-                .dropSegmentsBefore(timeMillis),
-            level.span(),
-            level.setpointCount());
+        level, splitter.splitLevel(level, startIndex, correction, cause, timeMillis), timeMillis);
   }
 
   private boolean startRotationIfDue(int regionIndex, int sign, long timeMillis) {
@@ -343,16 +312,13 @@ public final class ResplitPlanner {
       long timeMillis) {
     Splitter.LevelSplit rotated =
         splitter.splitLevel(
-            level,
-            assignment.startIndex(),
-            correction.trimThousandths(),
-            Splitter.Cause.ROTATION,
-            timeMillis);
+            level, assignment.startIndex(), correction, Splitter.Cause.ROTATION, timeMillis);
     boolean isChanged =
         !Arrays.deepEquals(
-            rotated.split().columns().toArray(), assignment.split().columns().toArray());
+                rotated.split().columns().toArray(), assignment.split().columns().toArray())
+            || !Arrays.equals(rotated.split().heldOffsets(), assignment.split().heldOffsets());
     if (isChanged) {
-      appendSplit(level, rotated, correction, timeMillis);
+      appendSplit(level, rotated, timeMillis);
     }
     return isChanged;
   }
@@ -360,8 +326,8 @@ public final class ResplitPlanner {
   /**
    * Records as a trim what exceeds the level or was left out on purpose, and the rest as shortfall.
    */
-  private void appendSplit(
-      Schedule.Level level, Splitter.LevelSplit result, Correction correction, long timeMillis) {
+  private void appendSplit(Schedule.Level level, Splitter.LevelSplit result, long timeMillis) {
+    Correction correction = result.correction();
     Profile remaining = result.level();
     RegionSplit split = result.split();
     int reductionThousandths = Math.min(0, correction.trimThousandths());

@@ -12,12 +12,13 @@ import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
@@ -48,6 +49,7 @@ public final class Splitter {
     private long splitMillis = Long.MIN_VALUE;
     private Profile profile = new Profile(0, new int[2], new long[2]);
     private int[][] setpointsByPoint = {};
+    private BitSet heldOffsets = new BitSet();
     private long levelMillis = -FREQUENT_INTERVAL_MILLIS;
     private long previousLevelMillis = -FREQUENT_INTERVAL_MILLIS;
 
@@ -85,8 +87,11 @@ public final class Splitter {
   public record Infeasible(long requestedWatts, long availableWatts, long durationMillis)
       implements Result {}
 
-  /** A split, with the accepted level at each of its points. */
-  record LevelSplit(Profile level, RegionSplit split) {}
+  /** A split without its terms, and the accepted level less the released output at its points. */
+  record LevelSplit(Profile level, RegionSplit split, Correction correction) {}
+
+  /** Setpoints that sum to {@code profile}, for the part {@code level} of an accepted level. */
+  private record Draft(Profile level, Profile profile, int[][] setpointsByPoint) {}
 
   /** Splits an instruction that starts now, and must be feasible for its whole duration. */
   public Result splitInstruction(int[] regionIndexes, Profile profile) {
@@ -132,19 +137,34 @@ public final class Splitter {
     loop.runIterations(
         regionCount,
         i -> {
-          Correction correction = regionCorrections[i];
-          Profile corrected =
-              correction.subtractReleased(levels[i]).addTrim(correction.trimThousandths());
-          RegionSplit split =
-              splitRegion(
+          Region region = fleet.getRegion(regionIndexes[i]);
+          LevelSplit result =
+              splitWithHomes(
                   regionIndexes[i],
                   histories.get(i),
-                  limitToCapacity(fleet.getRegion(regionIndexes[i]), corrected, capacities[i]),
-                  capacities[i],
+                  levels[i],
+                  regionCorrections[i],
+                  Long.MAX_VALUE,
                   Cause.NEW_LEVEL,
-                  (column, watts) -> column.scaleTo(Math.abs(watts)),
-                  profile.startMillis());
-          splits[i] = correction.addTerms(split, levels[i]);
+                  profile.startMillis(),
+                  correction -> {
+                    Profile level = correction.subtractReleased(levels[i]);
+                    Profile limited =
+                        limitToCapacity(
+                            region, level.addTrim(correction.trimThousandths()), capacities[i]);
+                    return new Draft(
+                        level,
+                        limited,
+                        computeSetpoints(
+                            regionIndexes[i],
+                            histories.get(i),
+                            limited,
+                            capacities[i],
+                            Cause.NEW_LEVEL,
+                            (column, watts) -> column.scaleTo(Math.abs(watts)),
+                            profile.startMillis()));
+                  });
+          splits[i] = result.correction().addTerms(result.split(), levels[i]);
         });
     return new Feasible(List.of(splits));
   }
@@ -174,11 +194,42 @@ public final class Splitter {
    * empty.
    */
   LevelSplit splitLevel(
-      Schedule.Level accepted, long startIndex, int trimThousandths, Cause cause, long timeMillis) {
+      Schedule.Level accepted,
+      long startIndex,
+      Correction correction,
+      Cause cause,
+      long timeMillis) {
     int regionIndex = accepted.regionIndex();
-    Profile level = accepted.profile().addTrim(trimThousandths);
-    Region region = state.getFleet().getRegion(regionIndex);
     boolean isOrdered = bookings.prepareResplit(accepted, startIndex, cause, timeMillis);
+    return splitWithHomes(
+        regionIndex,
+        cause == Cause.NEW_LEVEL ? beginLevel(regionIndex, timeMillis) : getHistory(regionIndex),
+        accepted.profile(),
+        correction,
+        startIndex,
+        cause,
+        timeMillis,
+        applied ->
+            draftResplit(
+                regionIndex,
+                applied.computeRemainder(accepted.profile(), timeMillis),
+                startIndex,
+                applied.trimThousandths(),
+                cause,
+                isOrdered,
+                timeMillis));
+  }
+
+  private Draft draftResplit(
+      int regionIndex,
+      Profile remainder,
+      long startIndex,
+      int trimThousandths,
+      Cause cause,
+      boolean isOrdered,
+      long timeMillis) {
+    Profile level = remainder.addTrim(trimThousandths);
+    Region region = state.getFleet().getRegion(regionIndex);
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] limitWatts = new long[capacities.length];
     for (Direction direction : Direction.values()) {
@@ -207,18 +258,17 @@ public final class Splitter {
     }
     LimitedLevel limited =
         LimitedLevel.limitLevel(
-            accepted.profile(),
+            remainder,
             trimThousandths,
             limitWatts[getCapacityIndex(-1)],
             limitWatts[getCapacityIndex(1)],
             timeMillis);
-    return new LevelSplit(
+    return new Draft(
         limited.level(),
-        splitRegion(
+        limited.toProfile(),
+        computeSetpoints(
             regionIndex,
-            cause == Cause.NEW_LEVEL
-                ? beginLevel(regionIndex, timeMillis)
-                : getHistory(regionIndex),
+            getHistory(regionIndex),
             limited.toProfile(),
             capacities,
             cause,
@@ -276,10 +326,63 @@ public final class Splitter {
   }
 
   /**
+   * Drafts setpoints until they need no more batteries than were assumed to be held, and encodes
+   * them. Without homes, the first draft is final and no battery is named as held.
+   */
+  private LevelSplit splitWithHomes(
+      int regionIndex,
+      RegionHistory history,
+      Profile level,
+      Correction correction,
+      long startIndex,
+      Cause cause,
+      long timeMillis,
+      Function<Correction, Draft> drafter) {
+    BitSet heldOffsets =
+        (cause == Cause.NEW_LEVEL && correction.homeWatts() == 0) || level.isStop()
+            ? new BitSet()
+            : findNewerAssignment(regionIndex, history)
+                .map(newer -> newer.split().decodeHeld())
+                .orElse(history.heldOffsets);
+    Draft draft;
+    int heldCount = 0;
+    if (correction.homeWatts() == 0 && heldOffsets.isEmpty()) {
+      draft = drafter.apply(correction);
+    } else {
+      var held =
+          new HeldBatteries(
+              state.getFleet().getRegion(regionIndex), correction, heldOffsets, startIndex);
+      heldCount = held.computeMinCount(level, cause);
+      draft = drafter.apply(correction.applyHeldCount(heldCount));
+      BitSet runningOffsets = HeldBatteries.findRunningOffsets(draft.setpointsByPoint());
+      while (runningOffsets.cardinality() > heldCount) {
+        heldCount = held.extrapolateCount(heldCount, runningOffsets, draft.profile());
+        draft = drafter.apply(correction.applyHeldCount(heldCount));
+        runningOffsets = HeldBatteries.findRunningOffsets(draft.setpointsByPoint());
+      }
+      heldOffsets = held.selectOffsets(runningOffsets, heldCount);
+    }
+    history.profile = draft.profile();
+    history.setpointsByPoint = draft.setpointsByPoint();
+    history.heldOffsets = heldOffsets;
+    history.splitMillis = timeMillis;
+    var levelWatts = LongArrayList.wrap(history.profile.watts());
+    RegionSplit split =
+        createSplit(
+            regionIndex,
+            history.profile.watts(),
+            watts ->
+                DictionaryEncoder.encodeValues(
+                    history.setpointsByPoint[levelWatts.indexOf(watts)]));
+    return new LevelSplit(
+        draft.level(), split.withHeld(heldOffsets), correction.applyHeldCount(heldCount));
+  }
+
+  /**
    * Chooses the batteries at the peak of each direction, and scales their setpoints to the other
    * points. In proportion, no battery moves more energy than its capacity allows for.
    */
-  private RegionSplit splitRegion(
+  private int[][] computeSetpoints(
       int regionIndex,
       RegionHistory history,
       Profile level,
@@ -317,9 +420,9 @@ public final class Splitter {
       }
     }
     Map<Long, int[]> setpointsByLevel = new TreeMap<>();
-    history.setpointsByPoint = new int[level.watts().length][];
+    int[][] setpointsByPoint = new int[level.watts().length][];
     Arrays.setAll(
-        history.setpointsByPoint,
+        setpointsByPoint,
         point ->
             setpointsByLevel.computeIfAbsent(
                 level.watts()[point],
@@ -327,13 +430,16 @@ public final class Splitter {
                     watts == 0
                         ? new int[state.getBatteryCount(regionIndex)]
                         : scaler.apply(peakColumns[getCapacityIndex(watts)], watts)));
-    history.profile = level;
-    history.splitMillis = timeMillis;
-    return createSplit(
-        regionIndex,
-        level.watts(),
-        watts ->
-            DictionaryEncoder.encodeValues(Objects.requireNonNull(setpointsByLevel.get(watts))));
+    return setpointsByPoint;
+  }
+
+  /** Returns the region's applied setpoints, if another leader or a stop made them. */
+  private Optional<Schedule.Assignment> findNewerAssignment(
+      int regionIndex, RegionHistory history) {
+    return state
+        .getSchedule()
+        .findAssignment(regionIndex)
+        .filter(assignment -> assignment.timeMillis() > history.splitMillis);
   }
 
   /**
@@ -342,11 +448,7 @@ public final class Splitter {
    */
   private int[] getSetpoints(
       int regionIndex, RegionHistory history, Direction direction, long timeMillis) {
-    Optional<Schedule.Assignment> newer =
-        state
-            .getSchedule()
-            .findAssignment(regionIndex)
-            .filter(assignment -> assignment.timeMillis() > history.splitMillis);
+    Optional<Schedule.Assignment> newer = findNewerAssignment(regionIndex, history);
     Profile profile = newer.map(Schedule.Assignment::profile).orElse(history.profile);
     if (timeMillis > profile.getEndMillis()
         || (newer.isEmpty() && history.setpointsByPoint.length == 0)) {

@@ -4,10 +4,11 @@ import static com.rubicell.dispatch.split.OutputHistory.GAIN_SCALE;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
+import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
-import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,7 +43,16 @@ public final class TrimController implements Correction.Source {
   private static final class RegionLoop {
     private final OutputHistory history = new OutputHistory();
     private long nextSampleMillis;
-    private long releasedWatts;
+    private HomeEstimate homes = new HomeEstimate(0, 0);
+
+    /** The setpoints of unresponsive batteries that count as lost, and those of all others. */
+    private long lostWatts;
+
+    private long followedWatts;
+
+    private long lostOutputWatts;
+
+    private int failedCount;
     private long gain = GAIN_SCALE;
 
     /** The last gain that was ordinary. */
@@ -85,19 +95,23 @@ public final class TrimController implements Correction.Source {
             timeMillis
                 + SAMPLE_INTERVAL_MILLIS
                 - Math.floorMod(timeMillis - phaseMillis, SAMPLE_INTERVAL_MILLIS);
-        updateEstimates(loop, telemetrySource.apply(regionIndex));
+        updateEstimates(loop, regionIndex);
       }
     }
   }
 
   @Override
   public Correction selectCorrection(int regionIndex, Profile level, long timeMillis) {
-    if (new ProfilePoints(level.offsetsMillis(), level.watts()).isCease()) {
+    if (level.isStop()) {
       return Correction.NONE;
     }
     RegionLoop loop = getLoop(regionIndex);
-    long releasedWatts =
-        state.getMarket().hasBaselineRule(state.getPeriod(timeMillis)) ? loop.releasedWatts : 0;
+    // A battery that has just been reported as failed is replaced, and must not also be trimmed.
+    if (loop.lostWatts != 0 && loop.failedCount != countFailedBatteries(regionIndex)) {
+      updateLoss(loop, regionIndex, telemetrySource.apply(regionIndex).output());
+    }
+    boolean hasHomes = state.getMarket().hasBaselineRule(state.getPeriod(timeMillis));
+    long releasedWatts = hasHomes ? loop.homes.getReleasedWatts() : 0;
     long requiredWatts = level.computeWatts(timeMillis) - releasedWatts;
     if (loop.gain != loop.ordinaryGain
         && (requiredWatts < loop.minRequiredWatts || requiredWatts > loop.maxRequiredWatts)) {
@@ -105,22 +119,53 @@ public final class TrimController implements Correction.Source {
       loop.history.discardGainEvidence();
     }
     long thousandths = (1000 * GAIN_SCALE + loop.gain / 2) / loop.gain - 1000;
+    if (Long.signum(loop.lostWatts) == Long.signum(requiredWatts) && requiredWatts != 0) {
+      thousandths +=
+          1000L
+              * Long.signum(requiredWatts)
+              * (loop.lostWatts - (hasHomes ? 0 : loop.lostOutputWatts))
+              / Math.max(Math.abs(requiredWatts), Math.abs(loop.followedWatts));
+    }
+    thousandths = Math.max(thousandths, 1000 * GAIN_SCALE / MAX_GAIN - 1000);
     for (long levelWatts : level.watts()) {
-      long watts = Math.abs(levelWatts - releasedWatts);
+      // Holding batteries moves the released output anywhere between none and all of the homes'.
+      long watts =
+          hasHomes
+              ? Math.max(Math.abs(levelWatts), Math.abs(levelWatts - loop.homes.getUnheldWatts()))
+              : Math.abs(levelWatts);
       // The bound counts whole kilowatts, and interpolated points must fit it too.
       long maxTrimWatts =
           RegionSplit.computeMaxTrimWatts(watts, state.getBatteryCount(regionIndex)) - 1000;
       thousandths = Math.min(thousandths, 1000 * maxTrimWatts / Math.max(1, watts));
     }
-    return new Correction((int) thousandths, releasedWatts);
+    return hasHomes
+        ? new Correction((int) thousandths, loop.homes.getUnheldWatts(), loop.homes.getHomeWatts())
+        : new Correction((int) thousandths, 0, 0);
   }
 
-  private static void updateEstimates(RegionLoop loop, RegionTelemetry telemetry) {
+  private int countFailedBatteries(int regionIndex) {
+    return state
+        .getFleet()
+        .getRegion(regionIndex)
+        .countByState()[RegionAvailability.NOT_DELIVERING];
+  }
+
+  private void updateLoss(RegionLoop loop, int regionIndex, RegionOutput output) {
+    loop.lostWatts =
+        OutputHistory.countsLateAsLost(output) ? output.unresponsive().commandWatts() : 0;
+    loop.lostOutputWatts = output.unresponsive().outputWatts();
+    loop.followedWatts = output.response().commandWatts();
+    loop.failedCount = loop.lostWatts == 0 ? 0 : countFailedBatteries(regionIndex);
+  }
+
+  private void updateEstimates(RegionLoop loop, int regionIndex) {
+    RegionTelemetry telemetry = telemetrySource.apply(regionIndex);
     if (telemetry.reportingBatteryCount() == 0) {
       return;
     }
     loop.history.addSample(telemetry.output(), telemetry.reportingBatteryCount());
-    loop.releasedWatts = loop.history.boundReleasedWatts().correctValue(loop.releasedWatts);
+    loop.homes.updateEstimate(loop.history, telemetry.output().homes());
+    updateLoss(loop, regionIndex, telemetry.output());
     OutputHistory.GainEvidence evidence = loop.history.boundGain();
     OutputHistory.Bounds bounds = evidence.bounds();
     boolean isOrdinaryPossible = bounds.contains(loop.ordinaryGain);
@@ -148,7 +193,7 @@ public final class TrimController implements Correction.Source {
     }
     RegionSplit split = assignment.split();
     long[] setpointWatts = assignment.profile().watts();
-    loop.releasedWatts = split.getReleasedWatts(0);
+    loop.homes = new HomeEstimate(split.getReleasedWatts(0), split.countHeld());
     // The capacity may hide part of the trim at some points.
     for (int point = 0; point < setpointWatts.length; point++) {
       long watts = Math.abs(setpointWatts[point]);

@@ -244,7 +244,9 @@ public final class BatterySession {
       monitor.recordReading(
           second,
           joules,
-          appliedIndex != 0 || attemptCount > 0 ? sent.computeWatts(startMillis + 500) : 0,
+          appliedIndex != 0 || attemptCount > 0
+              ? sent.computeCommand(startMillis + 500)
+              : ResponseMonitor.RELEASED,
           nowMillis);
     }
     if (appliedIndex != 0

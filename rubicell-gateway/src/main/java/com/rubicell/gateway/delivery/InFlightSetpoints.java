@@ -65,7 +65,7 @@ final class InFlightSetpoints {
         Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
     long previousEndMillis = clock.toGatewayMillis(session.sent.getTimes().getEndMillis());
     if (session.appliedIndex != 0 && previousEndMillis < nowMillis) {
-      session.monitor.recordCommand(0, previousEndMillis);
+      session.monitor.recordCommand(ResponseMonitor.RELEASED, previousEndMillis);
     }
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
     long elapsedMillis = Math.max(0, nowMillis - clock.toGatewayMillis(times.startMillis()));
@@ -81,7 +81,9 @@ final class InFlightSetpoints {
 
     session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
     session.setIdle(false);
-    session.monitor.recordCommand(setpoint.interpolateWatts(elapsedMillis), nowMillis);
+    session.monitor.recordCommand(
+        batch.isHeld(row) ? setpoint.interpolateWatts(elapsedMillis) : ResponseMonitor.RELEASED,
+        nowMillis);
     session.addAttempt(times.setpointIndex(), applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.recordSent(deadlineMillis);
     limiter.recordSent(nowMillis);

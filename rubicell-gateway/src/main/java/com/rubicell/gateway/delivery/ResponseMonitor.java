@@ -5,10 +5,13 @@ import com.rubicell.model.dispatch.PowerLimits;
 
 /**
  * Finds the range of commands to which one battery may still be responding, and whether it has
- * stopped following them. It judges no loss: the leader does that from the region's sums. See
- * journal/control-loop.md.
+ * stopped following them. A released battery's command is its home power. It judges no loss: the
+ * leader does that from the region's sums. See journal/control-loop.md.
  */
 final class ResponseMonitor {
+  /** The command of a battery that follows no setpoint. */
+  static final int RELEASED = Integer.MIN_VALUE;
+
   /** The longest dead time of a healthy battery. */
   static final int MAX_DEAD_TIME_SECONDS = 45;
 
@@ -32,6 +35,15 @@ final class ResponseMonitor {
   /** After a longer time without a reading, the commands in it are not averaged. */
   private static final int MAX_READING_INTERVAL_MILLIS = 3_000;
 
+  /** The home power of a meter that counts in steps is the mean of about this many readings. */
+  private static final int HOME_READING_COUNT = 32;
+
+  boolean isHeld;
+  int commandWatts;
+
+  /** The output when the battery was last released and at rest. */
+  int homeWatts;
+
   /** The mean command since the previous reading, and the output in the latest one. */
   int meanCommandWatts;
 
@@ -47,7 +59,11 @@ final class ResponseMonitor {
 
   private boolean isResponseMeasured;
 
-  private int commandWatts;
+  private int homeReadingCount;
+
+  /** Whether the previous reading was one of the home power. */
+  private boolean wasServingHome;
+
   private long commandMillis;
   private long commandMillijoules;
   private long readingMillis;
@@ -68,6 +84,14 @@ final class ResponseMonitor {
 
   private int stepWatts;
   private long stepSecond;
+
+  /** Whether the range was one command at the previous reading, and before the step. */
+  private boolean wasSettled = true;
+
+  private boolean isStepIsolated;
+
+  /** By how much the energy since the step exceeds what no response would give. */
+  private long movedJoules;
 
   /** What has been counted for readings of 0 J, and the limit of that: the last other reading. */
   private int creditedJoules;
@@ -91,8 +115,13 @@ final class ResponseMonitor {
     return Math.abs((long) joules) < MIN_WATTS;
   }
 
-  /** Records the power that the battery should have from {@code timeMillis} on. */
-  void recordCommand(int watts, long timeMillis) {
+  /**
+   * Records the power that the battery should have from {@code timeMillis} on, or {@link
+   * #RELEASED}.
+   */
+  void recordCommand(int command, long timeMillis) {
+    isHeld = command != RELEASED;
+    int watts = isHeld ? command : getHomeCommand();
     commandMillijoules += commandWatts * (timeMillis - commandMillis);
     commandMillis = timeMillis;
     if (watts == commandWatts) {
@@ -104,8 +133,10 @@ final class ResponseMonitor {
     if (Integer.signum(watts) != Integer.signum(commandWatts)) {
       creditedJoules = 0;
       maxCreditJoules = 0;
-      failedSeconds = 0;
-      failedJoules = 0;
+      if (!continuesStep(commandWatts, watts)) {
+        failedSeconds = 0;
+        failedJoules = 0;
+      }
     }
     commandWatts = watts;
     minCommandWatts = Math.min(minCommandWatts, watts);
@@ -115,16 +146,17 @@ final class ResponseMonitor {
   }
 
   /** Records a live reading, and the command that is in force. */
-  void recordReading(long second, int joules, int watts, long nowMillis) {
+  void recordReading(long second, int joules, int command, long nowMillis) {
     if (second == lastSecond) {
       return;
     }
     long previousErrorWatts = (long) outputWatts - lastCommandWatts;
     lastSecond = second - 1;
     // A change that was not sent is a profile's, and holds for this reading's second.
-    recordCommand(watts, commandMillis);
-    recordCommand(watts, nowMillis);
+    recordCommand(command, commandMillis);
+    recordCommand(command, nowMillis);
     lastSecond = second;
+    int watts = commandWatts;
     long intervalMillis = nowMillis - readingMillis;
     meanCommandWatts =
         minCommandWatts == maxCommandWatts
@@ -138,6 +170,8 @@ final class ResponseMonitor {
     if (watts != lastCommandWatts) {
       beginChange(watts);
     }
+    // A home may ask for any power, so only a battery that idles can be seen to ignore a release.
+    isAwaitingResponse &= isHeld || (hasHomePower() && watts == 0);
     recordFailure(joules);
     if (isAwaitingResponse) {
       measureDeadTime(joules);
@@ -149,7 +183,12 @@ final class ResponseMonitor {
     steadyReadingCount =
         Math.abs((long) joules - lastJoules) < MIN_WATTS ? Math.min(2, steadyReadingCount + 1) : 0;
     lastJoules = joules;
-    lastCommandWatts = watts;
+    wasSettled = minCommandWatts == maxCommandWatts;
+    wasServingHome = !isHeld && wasSettled;
+    if (wasServingHome) {
+      recordHomeReading(joules);
+    }
+    lastCommandWatts = commandWatts;
   }
 
   /**
@@ -169,10 +208,26 @@ final class ResponseMonitor {
     return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedLimits : PowerLimits.NONE;
   }
 
-  /** Returns whether the battery has shown no response in the time that most need. */
+  /** Returns whether a battery of unknown response time has had the time that most need. */
   boolean isOverdue() {
-    return (isAwaitingResponse || !isResponseMeasured)
+    return !isResponseMeasured
+        && !isAwaitingResponse
         && lastSecond - stepSecond >= USUAL_RESPONSE_SECONDS;
+  }
+
+  /** Returns whether the output has not moved in the time that most batteries need. */
+  boolean isUnresponsive() {
+    long elapsedSeconds = lastSecond - stepSecond;
+    return isAwaitingResponse
+        && elapsedSeconds >= USUAL_RESPONSE_SECONDS
+        && (hasFineMeter
+            || elapsedSeconds * Math.abs((long) commandWatts - stepWatts) >= MAX_METER_STEP_JOULES);
+  }
+
+  /** Returns false once an unresponsive battery is far later than it has ever been. */
+  boolean mayStillRespond() {
+    return lastSecond - stepSecond
+        < Math.min(responseSeconds + USUAL_RESPONSE_SECONDS, MAX_RESPONSE_SECONDS);
   }
 
   /** Returns whether the battery is known to need more time than most. */
@@ -180,11 +235,18 @@ final class ResponseMonitor {
     return isResponseMeasured && responseSeconds > 2 * USUAL_RESPONSE_SECONDS;
   }
 
-  /** Returns whether the output is the battery's own choice, and no response to a command. */
-  boolean isReleased(boolean isInstructed) {
-    return commandWatts == 0
-        ? ignoresCommands || (!isInstructed && minCommandWatts == maxCommandWatts)
-        : hasFailed();
+  /** Returns whether the battery has failed, so that its output is no response to a command. */
+  boolean isIgnoringCommands() {
+    return (isHeld && commandWatts != 0) ? hasFailed() : ignoresCommands;
+  }
+
+  /** Returns whether the battery has finished its response to a release, or to 0 W. */
+  boolean isAtRest() {
+    return (!isHeld || commandWatts == 0) && minCommandWatts == maxCommandWatts;
+  }
+
+  boolean hasHomePower() {
+    return homeReadingCount > 0;
   }
 
   /** Returns whether every reading has been a whole number of watt-hours. */
@@ -193,39 +255,76 @@ final class ResponseMonitor {
   }
 
   int getMaxResponseSeconds() {
-    return isAwaitingResponse ? MAX_RESPONSE_SECONDS : responseSeconds;
+    return isAwaitingResponse
+        ? Math.clamp(
+            lastSecond - stepSecond + TOLERANCE_SECONDS, responseSeconds, MAX_RESPONSE_SECONDS)
+        : responseSeconds;
+  }
+
+  private int getHomeCommand() {
+    return isStandby(homeWatts) ? 0 : homeWatts;
+  }
+
+  private void recordHomeReading(int joules) {
+    homeReadingCount = Math.min(homeReadingCount + 1, HOME_READING_COUNT);
+    // Rounding away from the old value lets the mean reach 0 W.
+    long changeWatts = (long) joules - homeWatts;
+    homeWatts +=
+        (int)
+            (Long.signum(changeWatts)
+                * Math.ceilDiv(Math.abs(changeWatts), hasFineMeter ? 1 : homeReadingCount));
+    commandWatts = getHomeCommand();
+    minCommandWatts = commandWatts;
+    maxCommandWatts = commandWatts;
   }
 
   private void beginChange(int watts) {
     boolean hasNewSign = Integer.signum(watts) != Integer.signum(lastCommandWatts);
     // An inverter may take longer to start than to change its power. Within one direction, it may
     // be at a limit, and never move.
-    if (!isAwaitingResponse && steadyReadingCount == 2 && (hasNewSign || !isResponseMeasured)) {
+    boolean leavesHome = wasServingHome && lastCommandWatts != 0;
+    if (!isAwaitingResponse
+        && (leavesHome || (steadyReadingCount == 2 && (hasNewSign || !isResponseMeasured)))) {
       isAwaitingResponse = true;
-      stepWatts = lastJoules;
+      stepWatts = leavesHome ? homeWatts : lastJoules;
+      movedJoules = 0;
       stepSecond = lastSecond;
-    } else if (hasNewSign || !isAwaitingResponse) {
+      isStepIsolated = wasSettled;
+    } else if (!isAwaitingResponse || (hasNewSign && !continuesStep(lastCommandWatts, watts))) {
       stepSecond = lastSecond;
+      isStepIsolated = false;
     }
+  }
+
+  /** Returns whether both commands ask an output that has not moved to move the same way. */
+  private boolean continuesStep(int previousWatts, int watts) {
+    return isAwaitingResponse
+        && Integer.compare(previousWatts, stepWatts) == Integer.compare(watts, stepWatts);
   }
 
   private void measureDeadTime(int joules) {
     long requiredWatts = (long) commandWatts - stepWatts;
     long movedWatts = Long.signum(requiredWatts) * ((long) joules - stepWatts);
     int elapsedSeconds = Math.clamp(lastSecond - stepSecond, 0, MAX_RESPONSE_SECONDS);
-    if (movedWatts >= Math.max(MIN_WATTS, Math.abs(requiredWatts) / 8)) {
-      // Only a move from standby is certainly no step of the meter, and may shorten the time.
+    movedJoules += movedWatts - Math.max(MIN_WATTS, Math.abs(requiredWatts) / 8);
+    if (movedJoules
+        >= (hasFineMeter || isStandby(stepWatts) ? 0 : RegionOutput.JOULES_PER_WATT_HOUR)) {
+      // Any other move may answer an older command, or be a step of the meter.
+      boolean mayShorten = isStepIsolated && (!isResponseMeasured || isStandby(stepWatts));
       responseSeconds =
           Math.clamp(
               elapsedSeconds + TOLERANCE_SECONDS,
-              isResponseMeasured && !isStandby(stepWatts) ? responseSeconds : 0,
+              mayShorten ? 0 : responseSeconds,
               MAX_RESPONSE_SECONDS);
-      isResponseMeasured = true;
+      isResponseMeasured |= isStepIsolated;
       isAwaitingResponse = false;
     } else {
+      movedJoules = Math.max(0, movedJoules);
+      // A move the other way answers an older command.
       isAwaitingResponse =
-          Math.abs(requiredWatts) >= MIN_WATTS
-              && (elapsedSeconds < MAX_RESPONSE_SECONDS || (failedSeconds > 0 && !hasFailed()));
+          Math.abs(requiredWatts) >= 2 * MIN_WATTS
+              && (!hasFineMeter || isStepIsolated || movedWatts > -2 * MIN_WATTS)
+              && !hasFailed();
     }
   }
 
@@ -278,8 +377,8 @@ final class ResponseMonitor {
    * Counts readings with almost none of the command, far more than it, or no response to a stop.
    */
   private void recordFailure(int joules) {
-    long magnitude = Math.abs((long) commandWatts);
-    long sign = Integer.signum(commandWatts);
+    long magnitude = isHeld ? Math.abs((long) commandWatts) : 0;
+    long sign = isHeld ? Integer.signum(commandWatts) : 0;
     // One high reading may be the step of a meter.
     boolean isFailing =
         magnitude < MIN_WATTS

@@ -28,17 +28,7 @@ final class ScanTotals {
   private final IntArrayList steadyOffsets = new IntArrayList();
   private final List<GatewayReport.RecentBattery> recentBatteries = new ArrayList<>();
   private long deliveredWatts;
-  private long uninstructedWatts;
-  private long releasedWatts;
-  private long commandWatts;
-  private long responseWatts;
-  private long minCommandWatts;
-  private long maxCommandWatts;
-  private long overdueWatts;
-  private long slowWatts;
-  private int coarseReleasedCount;
-  private int coarseMeterCount;
-  private int responseSeconds;
+  private final OutputTotals outputs = new OutputTotals();
 
   /** Adds a session whose offset is above all earlier ones. */
   void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {
@@ -74,48 +64,14 @@ final class ScanTotals {
       steadyOffsets.add(session.offset);
     }
     if (hasReading && session.hasKnownCommand()) {
-      addResponse(session.monitor, session.readingInstructionIndex != 0);
-    }
-  }
-
-  private void addResponse(ResponseMonitor monitor, boolean isInstructed) {
-    uninstructedWatts += isInstructed ? 0 : monitor.outputWatts;
-    int coarseCount = monitor.hasCoarseMeter() ? 1 : 0;
-    if (monitor.isReleased(isInstructed)) {
-      coarseReleasedCount += coarseCount;
-      releasedWatts += monitor.outputWatts;
-      return;
-    }
-    coarseMeterCount += coarseCount;
-    commandWatts += monitor.meanCommandWatts;
-    responseWatts += monitor.outputWatts;
-    if (monitor.isOverdue()) {
-      minCommandWatts += monitor.meanCommandWatts;
-      maxCommandWatts += monitor.meanCommandWatts;
-      overdueWatts += (long) monitor.maxCommandWatts - monitor.minCommandWatts;
+      outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
     } else {
-      minCommandWatts += monitor.minCommandWatts;
-      maxCommandWatts += monitor.maxCommandWatts;
-      slowWatts += monitor.isSlow() ? Math.abs((long) monitor.meanCommandWatts) : 0;
+      outputs.addUnmeteredBattery(session.hasAppliedLastSent() || !session.hasKnownCommand());
     }
-    responseSeconds = Math.max(responseSeconds, monitor.getMaxResponseSeconds());
   }
 
   RegionOutput getOutput() {
-    return new RegionOutput(
-        deliveredWatts,
-        uninstructedWatts,
-        releasedWatts,
-        coarseReleasedCount,
-        new RegionOutput.Response(
-            commandWatts,
-            responseWatts,
-            minCommandWatts,
-            maxCommandWatts,
-            overdueWatts,
-            slowWatts,
-            coarseMeterCount,
-            responseSeconds));
+    return outputs.createOutput(deliveredWatts);
   }
 
   void publishTo(ReportSender reportSender, int regionIndex) {

@@ -125,6 +125,13 @@ final class SentSetpoint {
     return 0;
   }
 
+  /** Returns the power at a journal time, or {@link ResponseMonitor#RELEASED}. */
+  int computeCommand(long timeMillis) {
+    return isHeld && timeMillis < times.getEndMillis()
+        ? computeWatts(timeMillis)
+        : ResponseMonitor.RELEASED;
+  }
+
   private int getWatts(int point) {
     return wattsByPoint == null ? finalWatts : wattsByPoint[point];
   }

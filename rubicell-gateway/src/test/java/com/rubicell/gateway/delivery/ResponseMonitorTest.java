@@ -58,7 +58,7 @@ class ResponseMonitorTest {
   void doesNotFlagAReleasedBatteryThatServesItsHome() {
     recordReadings(60, 5_000, 5_000);
     for (int i = 0; i < 120; i++) {
-      recordReadings(1, 1_000, 0);
+      recordReadings(1, 1_000, ResponseMonitor.RELEASED);
       assertEquals(PowerLimits.NONE, monitor.getFailedLimits());
     }
   }

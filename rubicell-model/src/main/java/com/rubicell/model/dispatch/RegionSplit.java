@@ -90,6 +90,25 @@ public record RegionSplit(
         heldOffsets);
   }
 
+  public RegionSplit withHeld(BitSet offsets) {
+    return new RegionSplit(
+        regionIndex,
+        levelWatts,
+        columnIndexes,
+        columns,
+        releasedWatts,
+        trimWatts,
+        offsets.toByteArray());
+  }
+
+  public BitSet decodeHeld() {
+    return BitSet.valueOf(heldOffsets);
+  }
+
+  public int countHeld() {
+    return decodeHeld().cardinality();
+  }
+
   /** Returns whether this split has anything that format version 5 cannot hold. */
   public boolean hasTerms() {
     return releasedWatts.length + trimWatts.length + heldOffsets.length > 0;

@@ -97,7 +97,7 @@ final class TelemetryMerger {
             regionIndex,
             meteredWatts,
             batteryCount,
-            output.add(new RegionOutput(-duplicateWatts, 0, 0, 0, RegionOutput.Response.ZERO)));
+            output.add(RegionOutput.ofDelivered(-duplicateWatts)));
     return new RegionTotals(
         telemetry, new ChargeOverrun(belowWattHours, aboveWattHours), missedIndex);
   }

@@ -6,29 +6,75 @@ package com.rubicell.dispatch.delivery.message;
  * @param deliveredWatts the output of those whose reading names an instruction. A battery without a
  *     recent reading is assumed to deliver what it has confirmed.
  * @param uninstructedWatts the output of those whose reading names none
- * @param releasedWatts the part of that from batteries that have finished their last response
- * @param coarseReleasedCount those of them whose meters count whole watt-hours
  */
 public record RegionOutput(
     long deliveredWatts,
     long uninstructedWatts,
-    long releasedWatts,
-    int coarseReleasedCount,
+    Homes homes,
+    Unresponsive unresponsive,
     Response response) {
   public static final int JOULES_PER_WATT_HOUR = 3_600;
-  public static final RegionOutput ZERO = new RegionOutput(0, 0, 0, 0, Response.ZERO);
+  public static final RegionOutput ZERO = ofDelivered(0);
 
   /**
-   * Sums over the batteries that have a recent reading, and follow a setpoint or still respond to
-   * one.
+   * Sums of the output that no setpoint asks for. A battery's home power is its output when it was
+   * last released.
+   *
+   * @param releasedWatts the output of the released batteries, and of those at rest at 0 W. One
+   *     that still responds to its release counts with its home power.
+   * @param coarseReleasedCount those of them whose meters count whole watt-hours
+   * @param heldCount the batteries that are kept from serving their homes
+   * @param displacedWatts the sum of their home powers
+   * @param unknownCount those of them whose home power is unknown
+   * @param knownWatts the sum of all known home powers, of held and released batteries
+   * @param knownCount the batteries in that sum
+   */
+  public record Homes(
+      long releasedWatts,
+      int coarseReleasedCount,
+      int heldCount,
+      long displacedWatts,
+      int unknownCount,
+      long knownWatts,
+      int knownCount) {
+    static final Homes ZERO = new Homes(0, 0, 0, 0, 0, 0, 0);
+
+    Homes add(Homes other) {
+      return new Homes(
+          releasedWatts + other.releasedWatts,
+          coarseReleasedCount + other.coarseReleasedCount,
+          heldCount + other.heldCount,
+          displacedWatts + other.displacedWatts,
+          unknownCount + other.unknownCount,
+          knownWatts + other.knownWatts,
+          knownCount + other.knownCount);
+    }
+  }
+
+  /**
+   * Sums over the batteries whose output has not moved in the time that most need, and that are not
+   * yet reported as failed.
+   */
+  public record Unresponsive(long commandWatts, long outputWatts) {
+    static final Unresponsive ZERO = new Unresponsive(0, 0);
+
+    Unresponsive add(Unresponsive other) {
+      return new Unresponsive(commandWatts + other.commandWatts, outputWatts + other.outputWatts);
+    }
+  }
+
+  /**
+   * Sums over the other batteries that have a recent reading, and follow a setpoint or still
+   * respond to one.
    *
    * @param minCommandWatts with the next component, the range of the commands that the output may
    *     be a response to
-   * @param overdueWatts the width of the ranges of batteries that are late to begin a response.
-   *     They are not in the region's range.
+   * @param overdueWatts the width of the ranges of batteries that are late, but may still respond.
+   *     It includes unresponsive ones. They are not in the region's range.
    * @param slowWatts the magnitudes of the commands of batteries that are known to respond late
    * @param coarseMeterCount those whose meters count whole watt-hours
-   * @param responseSeconds not a sum, but the longest time that one of them needs to respond
+   * @param responseJoules the width of each battery's range, times the seconds that it needs to
+   *     respond
    */
   public record Response(
       long commandWatts,
@@ -38,8 +84,8 @@ public record RegionOutput(
       long overdueWatts,
       long slowWatts,
       int coarseMeterCount,
-      int responseSeconds) {
-    public static final Response ZERO = new Response(0, 0, 0, 0, 0, 0, 0, 0);
+      long responseJoules) {
+    static final Response ZERO = new Response(0, 0, 0, 0, 0, 0, 0, 0);
 
     Response add(Response other) {
       return new Response(
@@ -50,16 +96,21 @@ public record RegionOutput(
           overdueWatts + other.overdueWatts,
           slowWatts + other.slowWatts,
           coarseMeterCount + other.coarseMeterCount,
-          Math.max(responseSeconds, other.responseSeconds));
+          responseJoules + other.responseJoules);
     }
+  }
+
+  /** Returns sums that are all 0, except {@code deliveredWatts}. */
+  public static RegionOutput ofDelivered(long deliveredWatts) {
+    return new RegionOutput(deliveredWatts, 0, Homes.ZERO, Unresponsive.ZERO, Response.ZERO);
   }
 
   public RegionOutput add(RegionOutput other) {
     return new RegionOutput(
         deliveredWatts + other.deliveredWatts,
         uninstructedWatts + other.uninstructedWatts,
-        releasedWatts + other.releasedWatts,
-        coarseReleasedCount + other.coarseReleasedCount,
+        homes.add(other.homes),
+        unresponsive.add(other.unresponsive),
         response.add(other.response));
   }
 }

@@ -1,0 +1,133 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Chooses the batteries that one split keeps from serving their homes. Each one changes the
+ * released output, and so the power that the setpoints must have. See journal/homes.md.
+ */
+final class HeldBatteries {
+  /** A rotation releases at most 1/4 of the batteries beyond {@link #MIN_ROTATED_COUNT}. */
+  private static final int RELEASE_DIVISOR = 4;
+
+  /** The mean home power says little about one of so few batteries. */
+  private static final int MIN_ROTATED_COUNT = 8;
+
+  /** Bounds an extrapolation from setpoints that are hardly above the home power. */
+  private static final int MAX_EXTRAPOLATION_FACTOR = 4;
+
+  private final Correction correction;
+  private final BitSet previousOffsets;
+  private final BitSet eligibleOffsets = new BitSet();
+  private final long[][] membersByLinkClass;
+
+  /** Batteries that moved into the region after the entry {@code startIndex} are not eligible. */
+  HeldBatteries(Region region, Correction correction, BitSet previousOffsets, long startIndex) {
+    this.correction = correction;
+    Capacity exports = computeCapacity(region, Direction.EXPORT, startIndex);
+    Capacity imports = computeCapacity(region, Direction.IMPORT, startIndex);
+    membersByLinkClass = exports.membersByLinkClass();
+    for (int offset = 0; offset < exports.offsetCount(); offset++) {
+      if ((exports.getWatts(offset) | imports.getWatts(offset)) != 0
+          && region.getCategory(offset) == RegionAvailability.AVAILABLE) {
+        eligibleOffsets.set(offset);
+      }
+    }
+    this.previousOffsets = (BitSet) previousOffsets.clone();
+    this.previousOffsets.and(eligibleOffsets);
+  }
+
+  /**
+   * Returns the fewest batteries to hold. No battery then opposes the released homes unless all are
+   * held. A correction releases none, because the next would undo the error of its estimate.
+   */
+  int computeMinCount(Profile level, Splitter.Cause cause) {
+    int previousCount = previousOffsets.cardinality();
+    int keptCount =
+        switch (cause) {
+          case NEW_LEVEL -> 0;
+          case CORRECTION -> previousCount;
+          case ROTATION ->
+              previousCount - Math.max(0, previousCount - MIN_ROTATED_COUNT) / RELEASE_DIVISOR;
+        };
+    int sign = Integer.signum(correction.homeWatts());
+    long excessWatts =
+        Arrays.stream(level.watts())
+            .map(watts -> sign * (correction.releasedWatts() - watts))
+            .max()
+            .orElseThrow();
+    // The remainder must be large enough to be delivered.
+    return excessWatts <= 0
+        ? keptCount
+        : Math.clamp(
+            Math.ceilDiv(excessWatts + Capacity.MIN_WATTS, Math.abs(correction.homeWatts())),
+            keptCount,
+            eligibleOffsets.cardinality());
+  }
+
+  /**
+   * Returns the count to try after a split for {@code heldCount} needed the higher {@code
+   * runningCount}. Each further battery raises the setpoints by its home power, which needs more.
+   */
+  int extrapolateCount(int heldCount, BitSet runningOffsets, Profile setpoints) {
+    int runningCount = runningOffsets.cardinality();
+    long homeWatts = Math.abs(correction.homeWatts());
+    long meanWatts =
+        setpoints.computePeakWatts(correction.homeWatts() > 0 ? Direction.EXPORT : Direction.IMPORT)
+            / runningCount;
+    long extraCount =
+        (runningCount - heldCount - 1)
+            * homeWatts
+            / Math.max(meanWatts - homeWatts, Math.max(1, homeWatts / MAX_EXTRAPOLATION_FACTOR));
+    var candidates = (BitSet) runningOffsets.clone();
+    candidates.or(eligibleOffsets);
+    return (int) Math.min(runningCount + extraCount, candidates.cardinality());
+  }
+
+  /** Adds to the running batteries those that were held before, and then the shortest links. */
+  BitSet selectOffsets(BitSet runningOffsets, int heldCount) {
+    var heldOffsets = (BitSet) runningOffsets.clone();
+    int missingCount = heldCount - runningOffsets.cardinality();
+    for (BitSet preferredOffsets : new BitSet[] {previousOffsets, eligibleOffsets}) {
+      for (int linkClass = membersByLinkClass.length - 1;
+          linkClass >= 0 && missingCount > 0;
+          linkClass--) {
+        BitSet candidates = BitSet.valueOf(membersByLinkClass[linkClass]);
+        candidates.and(preferredOffsets);
+        candidates.andNot(heldOffsets);
+        for (int offset = candidates.nextSetBit(0);
+            offset >= 0 && missingCount > 0;
+            offset = candidates.nextSetBit(offset + 1)) {
+          heldOffsets.set(offset);
+          missingCount--;
+        }
+      }
+    }
+    return heldOffsets;
+  }
+
+  /** Returns the offsets that have power at any point. */
+  static BitSet findRunningOffsets(int[][] setpointsByPoint) {
+    long[] words = new long[Math.ceilDiv(setpointsByPoint[0].length, Long.SIZE)];
+    Arrays.stream(setpointsByPoint)
+        .distinct()
+        .forEach(
+            setpoints -> {
+              for (int offset = 0; offset < setpoints.length; offset++) {
+                words[offset / Long.SIZE] |= (setpoints[offset] != 0 ? 1L : 0L) << offset;
+              }
+            });
+    return BitSet.valueOf(words);
+  }
+
+  private static Capacity computeCapacity(Region region, Direction direction, long startIndex) {
+    return region.computeResplitCapacity(
+        direction, Splitter.MIN_HORIZON_MILLIS, startIndex, /* countsPresentLevel= */ true);
+  }
+}

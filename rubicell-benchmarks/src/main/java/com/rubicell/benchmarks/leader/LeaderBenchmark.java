@@ -2,41 +2,31 @@ package com.rubicell.benchmarks.leader;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.rubicell.consensus.LeaderTracker;
-import com.rubicell.dispatch.request.DispatchClient;
-import com.rubicell.dispatch.request.DispatchReply;
-import com.rubicell.dispatch.request.DispatchRequest;
-import com.rubicell.gateway.delivery.DeliveryStatistics;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.loadtest.bench.Administration;
+import com.rubicell.loadtest.workload.GeneratorOptions;
 import com.rubicell.loadtest.workload.NamedWorkload;
 import com.rubicell.loadtest.workload.ScheduledInstruction;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
-import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,41 +40,79 @@ import picocli.CommandLine.Option;
     name = "leader-benchmark",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    description = "Measure the dispatch leader against the numbers of batteries and gateways.")
+    description = "Measure the dispatch leader under load, and through the loss of a site.")
 public final class LeaderBenchmark implements Callable<Integer> {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration FIRST_STATUS_DELAY = Duration.ofSeconds(4);
-  private static final Duration PAUSE = Duration.ofSeconds(2);
+  static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final int MIN_GATEWAY_COUNT = 168;
+  private static final Duration LEADER_PAUSE = Duration.ofSeconds(2);
+
+  private enum LostReplicas {
+    NONE,
+    FOLLOWERS,
+    LEADER
+  }
 
   @Option(names = "--batteries", description = "Fleet size.")
-  private int batteryCount = 1_000_000;
+  private int batteryCount = 2_000_000;
+
+  @Option(names = "--regions", description = "Region count.")
+  private int regionCount = GeneratorOptions.DEFAULT_REGION_COUNT;
 
   @Option(names = "--gateways", description = "Gateway count.")
-  private int gatewayCount = 100;
+  private int gatewayCount = MIN_GATEWAY_COUNT;
 
   @Option(names = "--batteries-per-connection", description = "Consecutive rows on one gateway.")
   private int batteriesPerConnection = 1;
 
+  @Option(names = "--production-gateways", description = "Run the gateways' own delivery logic.")
+  private boolean usesProductionGateways;
+
   @Option(names = "--instructions-per-minute", description = "Rate of the stress workload.")
-  private int instructionsPerMinute = 2_000;
+  private int instructionsPerMinute = 6_000;
+
+  @Option(names = "--seed", description = "Seed of the workload.")
+  private long seed = 1;
 
   @Option(names = "--round-trip-ms", description = "Every battery's link delay.")
-  private int roundTripMillis;
+  private int roundTripMillis = 100;
 
-  @Option(names = "--warm-up-s", description = "Load before the measured time.")
+  @Option(names = "--state-changes-per-s", description = "For each battery of a light gateway.")
+  private double stateChangesPerSecond = 0.01;
+
+  @Option(names = "--warm-up-s", description = "Time in which the instruction rate rises from 0.")
   private int warmUpSeconds = 10;
 
   @Option(names = "--duration-s", description = "Measured time.")
-  private int durationSeconds = 20;
+  private int durationSeconds = 40;
 
-  @Option(names = "--pause-leader", description = "Stop the leader for 2 s, during a burst.")
+  @Option(
+      names = "--lost-replicas",
+      description = "Lose a third of the gateways with NONE, two FOLLOWERS, or the LEADER and one.")
+  private Optional<LostReplicas> lostReplicas = Optional.empty();
+
+  @Option(names = "--pause-leader", description = "Stop the leader for 2 s, 2 s after the fault.")
   private boolean pausesLeader;
 
-  private final List<NodeContext> contexts = new ArrayList<>();
-  private final List<InMemoryGateway> gateways = new ArrayList<>();
-  private final AtomicInteger leaderCount = new AtomicInteger();
+  @Option(names = "--fault-at-s", description = "Time of the loss, from the start of the load.")
+  private int faultSecond = 20;
 
-  private record Answer(boolean isAccepted, long ackMicros, long commitMicros) {}
+  @Option(names = "--return-at-s", description = "Time at which the lost site resumes.")
+  private int returnSecond = Integer.MAX_VALUE;
+
+  @Option(names = "--reconnect-s", description = "Time over which the lost batteries reconnect.")
+  private int reconnectSeconds = 6;
+
+  @Option(names = "--directory", description = "Keeps the cluster and its logs.")
+  private Optional<Path> keptDirectory = Optional.empty();
+
+  @Option(names = "--template", description = "Caches the enrolled cluster of one fleet.")
+  private Optional<Path> templateDirectory = Optional.empty();
+
+  @Option(names = "--replica-option", description = "A JVM option, in which NODE is the replica.")
+  private List<String> replicaOptions = new ArrayList<>();
+
+  private final List<NodeId> pausedReplicas = new ArrayList<>();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new LeaderBenchmark()).execute(arguments));
@@ -94,188 +122,152 @@ public final class LeaderBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload =
         NamedWorkload.STRESS.generateWorkload(
-            NamedWorkload.STRESS.createOptions(
-                batteryCount, instructionsPerMinute, warmUpSeconds + durationSeconds, 1));
-    Path directory = Files.createTempDirectory("leader-benchmark");
-    try (LocalCluster cluster = LocalCluster.create(directory, createTopology())) {
-      enrolFleet(cluster, workload.fleet());
-      startGateways(cluster, workload.fleet());
-      measureWorkload(cluster, workload.instructions());
-      for (NodeContext context : contexts) {
-        context.close();
+            NamedWorkload.STRESS
+                .createOptions(
+                    batteryCount, instructionsPerMinute, warmUpSeconds + durationSeconds, seed)
+                .withRegionCount(regionCount));
+    Path temporaryDirectory = Files.createTempDirectory("leader-benchmark");
+    try {
+      Path template = templateDirectory.orElse(temporaryDirectory.resolve("template"));
+      if (!Files.exists(template)) {
+        createTemplate(template, workload.fleet());
+      }
+      Path directory = keptDirectory.orElse(temporaryDirectory).resolve("cluster");
+      FileUtils.copyDirectory(template.toFile(), directory.toFile());
+      try (LocalCluster cluster = LocalCluster.open(directory)) {
+        startReplicas(cluster);
+        runWorkload(cluster, workload);
       }
     } finally {
-      FileUtils.deleteDirectory(directory.toFile());
+      FileUtils.deleteDirectory(temporaryDirectory.toFile());
     }
     return 0;
   }
 
-  /** The gateways have their own address, because their ports exceed the block that is reserved. */
-  private ObjectNode createTopology() {
-    ObjectNode document = LocalTopology.createDocument(1, 0, 1);
-    ArrayNode nodes = document.withObjectProperty("hosts").putArray("127.0.0.2");
-    for (int index = 0; index < gatewayCount; index++) {
-      nodes.add(NodeId.of(NodeRole.GATEWAY, index).toString());
-    }
-    return document;
+  static void startNode(LocalCluster cluster, NodeId node, NodeContext.RoleStarter starter)
+      throws IOException, InterruptedException, ExecutionException {
+    new NodeContext(cluster.getDirectory().getNodeDirectory(node), Throwable::printStackTrace)
+        .start(starter);
   }
 
-  private static void enrolFleet(LocalCluster cluster, List<FleetRow> fleet)
+  /** The gateways have their own address, because their ports exceed the block that is reserved. */
+  private void createTemplate(Path directory, List<FleetRow> fleet)
       throws IOException, InterruptedException {
-    NodeId apiNode = NodeId.of(NodeRole.API, 0);
-    cluster.startNode(apiNode);
+    ObjectNode document = LocalTopology.createDocument(1, 0, 1);
+    ArrayNode nodes = document.withObjectProperty("hosts").putArray("127.0.0.2");
+    for (int index = 0; index < Math.max(MIN_GATEWAY_COUNT, gatewayCount); index++) {
+      nodes.add(NodeId.of(NodeRole.GATEWAY, index).toString());
+    }
+    Files.createDirectories(directory);
+    try (LocalCluster cluster = LocalCluster.create(directory, document)) {
+      List<NodeId> startedNodes = new ArrayList<>(cluster.getSettings().getDispatchReplicas());
+      startedNodes.addFirst(NodeId.of(NodeRole.API, 0));
+      for (NodeId node : startedNodes) {
+        cluster.startNode(node);
+      }
+      cluster.waitUntilReady(START_TIMEOUT);
+      long startNanos = System.nanoTime();
+      Administration.enrolFleet(cluster.getDirectory(), fleet);
+      System.out.printf(Locale.ROOT, "# import_s=%.1f%n", (System.nanoTime() - startNanos) / 1e9);
+      startedNodes.forEach(cluster::stopNode);
+    }
+  }
+
+  private void startReplicas(LocalCluster cluster) throws IOException, InterruptedException {
     for (NodeId replica : cluster.getSettings().getDispatchReplicas()) {
+      Files.write(
+          cluster.getDirectory().getNodeDirectory(replica).resolve("jvm.options"),
+          replicaOptions.stream()
+              .map(option -> option.replace("NODE", replica.toString()))
+              .toList(),
+          StandardOpenOption.APPEND);
+      Files.deleteIfExists(cluster.getDirectory().getLogFile(replica));
       cluster.startNode(replica);
     }
     cluster.waitUntilReady(START_TIMEOUT);
-    long startNanos = System.nanoTime();
-    Administration.enrolFleet(cluster.getDirectory(), fleet);
-    System.out.printf(Locale.ROOT, "import_s=%.1f%n", (System.nanoTime() - startNanos) / 1e9);
-    cluster.stopNode(apiNode);
   }
 
-  private void startGateways(LocalCluster cluster, List<FleetRow> fleet)
-      throws IOException, InterruptedException, ExecutionException {
-    var attachments = new CountDownLatch(fleet.size());
-    for (NodeId node : cluster.getDirectory().getTopology().getNodes(NodeRole.GATEWAY)) {
-      List<FleetRow> batteries =
-          IntStream.range(0, fleet.size())
-              .filter(row -> row / batteriesPerConnection % gatewayCount == node.index())
-              .mapToObj(fleet::get)
-              .toList();
-      startNode(
-          cluster,
-          node,
-          context ->
-              gateways.add(
-                  new InMemoryGateway(
-                      context.getEnvironment(),
-                      context.getSettings(),
-                      batteries,
-                      roundTripMillis,
-                      attachments)));
-    }
-    if (!attachments.await(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-      throw new IOException(attachments.getCount() + " batteries were not attached in time");
-    }
-    Thread.sleep(FIRST_STATUS_DELAY);
+  private BenchmarkGateway createGateway(NodeContext context) {
+    return usesProductionGateways
+        ? new InMemoryGateway(context.getEnvironment(), context.getSettings(), roundTripMillis)
+        : new CompactGateway(
+            context.getEnvironment(),
+            context.getSettings(),
+            roundTripMillis,
+            stateChangesPerSecond);
   }
 
-  private void measureWorkload(LocalCluster cluster, List<ScheduledInstruction> instructions)
+  private void runWorkload(LocalCluster cluster, Workload workload)
       throws IOException, InterruptedException, ExecutionException {
-    long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
-    List<CompletableFuture<Answer>> futures = new ArrayList<>();
+    var gateways = new GatewayHosts(workload.fleet(), batteriesPerConnection, gatewayCount);
+    gateways.startGateways(cluster, this::createGateway);
+    var random = new Random(1);
+    List<ScheduledInstruction> instructions =
+        workload.instructions().stream()
+            .filter(row -> row.offsetMillis() >= random.nextInt(warmUpSeconds * 1000 + 1))
+            .toList();
+    long startSecond = System.currentTimeMillis() / 1000 + 3;
+    long startNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(startSecond * 1000 - System.currentTimeMillis());
+    var operator = new BenchmarkOperator(cluster.findLeader(JournalIds.DISPATCH), instructions);
     startNode(
         cluster,
         NodeId.of(NodeRole.API, 0),
-        context -> futures.addAll(scheduleRequests(context, instructions, startNanos)));
-    long measuredStartNanos = startNanos + TimeUnit.SECONDS.toNanos(warmUpSeconds);
-    TimeUnit.NANOSECONDS.sleep(measuredStartNanos - System.nanoTime());
-    NodeId leader = cluster.findLeader(JournalIds.DISPATCH);
-    long processId = Objects.requireNonNull(cluster.getProcesses().get(leader)).pid();
-    System.out.println("leader_pid=" + processId);
-    long startCpuNanos = readNodeThreadNanos(processId);
-    long startSentCount = sumStatistic(DeliveryStatistics::sentCount);
-    long startExpiredCount = sumStatistic(DeliveryStatistics::expiredCount);
-    if (pausesLeader) {
-      long offsetMillis =
-          instructions.get(instructions.size() - futures.size() / 2 + 15).offsetMillis();
-      TimeUnit.NANOSECONDS.sleep(
-          startNanos + TimeUnit.MILLISECONDS.toNanos(offsetMillis) - System.nanoTime());
+        context -> operator.scheduleRequests(context, startNanos));
+    System.out.println("# start_epoch_s=" + startSecond);
+
+    int endSecond = warmUpSeconds + durationSeconds;
+    var sampler = new LoadSampler(cluster);
+    List<String> rows = new ArrayList<>();
+    for (int second = 0; second <= endSecond; second++) {
+      TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(second) - System.nanoTime());
+      rows.add(sampler.sampleLoad(operator.getLeader()) + " " + gateways.sampleState());
+      injectFaults(cluster, second, operator.getLeader(), gateways);
+    }
+    int unansweredCount = operator.awaitAnswers();
+    for (int second = 0; second < endSecond; second++) {
+      System.out.printf(
+          Locale.ROOT,
+          "second=%d %s %s%n",
+          second,
+          rows.get(second + 1),
+          operator.describeAnswers(second, second + 1));
+    }
+    // An instruction of the second before a fault may still be waiting when it comes.
+    int[] boundaries = {warmUpSeconds, faultSecond - 1, returnSecond - 1, endSecond};
+    List<String> phases = List.of("before", "after", "returned");
+    for (int i = 0; i < phases.size() && boundaries[i] < endSecond; i++) {
+      int phaseEndSecond = Math.min(boundaries[i + 1], endSecond);
+      System.out.printf(
+          "# %s %s %s%n",
+          phases.get(i),
+          sampler.describeNodeThread(boundaries[i] + 1, phaseEndSecond + 1),
+          operator.describeAnswers(boundaries[i], phaseEndSecond));
+    }
+    System.out.println(
+        "# unanswered=" + unansweredCount + " leader_changes=" + operator.getLeaderChangeCount());
+  }
+
+  private void injectFaults(LocalCluster cluster, int second, NodeId leader, GatewayHosts gateways)
+      throws IOException, InterruptedException {
+    if (second == faultSecond && lostReplicas.isPresent()) {
+      gateways.pauseSite(reconnectSeconds);
+      List<NodeId> replicas = cluster.getSettings().getDispatchReplicas();
+      int firstIndex = leader.index() + (lostReplicas.get() == LostReplicas.LEADER ? 0 : 1);
+      for (int i = 0; i < 2 && lostReplicas.get() != LostReplicas.NONE; i++) {
+        pausedReplicas.add(replicas.get((firstIndex + i) % replicas.size()));
+        cluster.pauseNode(pausedReplicas.getLast());
+      }
+    } else if (second == faultSecond + 2 && pausesLeader) {
       cluster.pauseNode(leader);
-      Thread.sleep(PAUSE);
+      Thread.sleep(LEADER_PAUSE);
       cluster.resumeNode(leader);
-    }
-    List<Answer> answers = futures.stream().map(CompletableFuture::join).toList();
-    System.out.printf(
-        Locale.ROOT,
-        "ack_ms=%s commit_ms=%s not_accepted=%d elections=%d leader_thread_percent=%.1f"
-            + " setpoints_sent=%d setpoints_expired=%d%n",
-        formatPercentiles(answers, Answer::ackMicros),
-        formatPercentiles(answers, Answer::commitMicros),
-        answers.stream().filter(answer -> !answer.isAccepted()).count(),
-        leaderCount.get() - 1,
-        100.0
-            * (readNodeThreadNanos(processId) - startCpuNanos)
-            / (System.nanoTime() - measuredStartNanos),
-        sumStatistic(DeliveryStatistics::sentCount) - startSentCount,
-        sumStatistic(DeliveryStatistics::expiredCount) - startExpiredCount);
-  }
-
-  /**
-   * Schedules the instructions and a fleet query each second, as an open console causes. Returns
-   * the answers to the instructions after the warm-up.
-   */
-  private List<CompletableFuture<Answer>> scheduleRequests(
-      NodeContext context, List<ScheduledInstruction> instructions, long startNanos) {
-    Environment environment = context.getEnvironment();
-    var leaderTracker = new LeaderTracker(environment, context.getSettings());
-    leaderTracker.track(JournalIds.DISPATCH, _ -> leaderCount.incrementAndGet());
-    var client = new DispatchClient(environment, context.getSettings(), leaderTracker);
-    environment.scheduleRepeating(
-        TimeUnit.SECONDS.toNanos(1),
-        () ->
-            client.sendQuery(
-                new DispatchRequest.GetFleet(1800), DispatchReply.FleetStatus.class, _ -> {}));
-    List<CompletableFuture<Answer>> futures = new ArrayList<>();
-    for (ScheduledInstruction instruction : instructions) {
-      long dueNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(instruction.offsetMillis());
-      var future = new CompletableFuture<Answer>();
-      environment.schedule(
-          dueNanos - System.nanoTime(),
-          () ->
-              client.submitInstruction(
-                  new DispatchRequest.Submit(
-                      "benchmark",
-                      instruction.createRequest(environment.getWallClockMillis()),
-                      Optional.empty()),
-                  outcome -> future.complete(createAnswer(outcome, dueNanos))));
-      if (instruction.offsetMillis() >= TimeUnit.SECONDS.toMillis(warmUpSeconds)) {
-        futures.add(future);
+    } else if (second == returnSecond) {
+      gateways.resumeSite();
+      for (NodeId replica : pausedReplicas) {
+        cluster.resumeNode(replica);
       }
     }
-    return futures;
-  }
-
-  private static Answer createAnswer(DispatchReply.Outcome outcome, long dueNanos) {
-    long micros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - dueNanos);
-    return outcome instanceof DispatchReply.Accepted accepted
-        ? new Answer(true, micros, micros - accepted.barrierWaitMicros())
-        : new Answer(false, micros, micros);
-  }
-
-  private void startNode(LocalCluster cluster, NodeId node, NodeContext.RoleStarter starter)
-      throws IOException, InterruptedException, ExecutionException {
-    var context =
-        new NodeContext(cluster.getDirectory().getNodeDirectory(node), Throwable::printStackTrace);
-    contexts.add(context);
-    context.start(starter);
-  }
-
-  private long sumStatistic(ToLongFunction<DeliveryStatistics> statistic) {
-    return gateways.stream().map(InMemoryGateway::fetchStatistics).mapToLong(statistic).sum();
-  }
-
-  /** Returns the processor time of a process's node thread, from Linux's scheduler statistics. */
-  private static long readNodeThreadNanos(long processId) throws IOException {
-    try (Stream<Path> tasks = Files.list(Path.of("/proc", Long.toString(processId), "task"))) {
-      for (Path task : tasks.toList()) {
-        if (Files.readString(task.resolve("comm")).startsWith("node-")) {
-          return Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", -1)[0]);
-        }
-      }
-    }
-    throw new IOException("process " + processId + " has no node thread");
-  }
-
-  /** Formats the median, 99th percentile and maximum in milliseconds. */
-  private static String formatPercentiles(List<Answer> answers, ToLongFunction<Answer> toMicros) {
-    long[] micros = answers.stream().mapToLong(toMicros).sorted().toArray();
-    return String.format(
-        Locale.ROOT,
-        "%.1f/%.1f/%.1f",
-        micros[micros.length / 2] / 1e3,
-        micros[micros.length * 99 / 100] / 1e3,
-        micros[micros.length - 1] / 1e3);
   }
 }

@@ -50,6 +50,13 @@ def _read_segment(reader: RecordReader) -> tuple[int, BaselineSegment]:
     return region, BaselineSegment(reader.read_i32(), reader.read_i32(), reader.read_i64(), reader.read_i64())
 
 
+def _read_derived_segments(reader: RecordReader, period_seconds: int) -> list[tuple[int, BaselineSegment]]:
+    _method = reader.read_text()
+    _sources = reader.read_list(lambda: (reader.read_i64(), reader.read_i32(), reader.read_hash()))
+    levels = reader.read_list(lambda: (reader.read_i32(), reader.read_i64()))
+    return [(region, BaselineSegment(0, period_seconds, power_w, power_w)) for region, power_w in levels]
+
+
 def _read_measurement(reader: RecordReader) -> tuple[int, Measurement]:
     region, power_w = reader.read_i32(), check_range("power_w", reader.read_i64(), -MAX_W, MAX_W)
     start_s = check_range("start_s", reader.read_i64(), 0, MAX_S)
@@ -77,7 +84,10 @@ def _read_ladder(reader: RecordReader) -> tuple[int, list[Pair]]:
 class Market:
     """The baselines, prices and offline batteries of the period that starts at `start_s`."""
 
-    def __init__(self, start_s: int, has_baseline_rule: bool, schedules: defaultdict[int, RegionSchedule]) -> None:
+    def __init__(
+        self, start_s: int, period_seconds: int, has_baseline_rule: bool, schedules: defaultdict[int, RegionSchedule]
+    ) -> None:
+        self._period_seconds = period_seconds
         self._start_s, self._has_baseline_rule, self._schedules = start_s, has_baseline_rule, schedules
         self.regions: defaultdict[int, RegionMarket] = defaultdict(RegionMarket)
         self.is_closed = False
@@ -91,8 +101,11 @@ class Market:
         _caller = reader.read_text()
         require_equal("period", reader.read_i64(), header.period)
         precedes_period = header.time_ms < 1000 * self._start_s
-        if header.entry_type == EntryType.BASELINE:
-            segments = reader.read_list(lambda: _read_segment(reader))
+        if header.entry_type in (EntryType.BASELINE, EntryType.DERIVED_BASELINE):
+            if header.entry_type == EntryType.BASELINE:
+                segments = reader.read_list(lambda: _read_segment(reader))
+            else:
+                segments = _read_derived_segments(reader, self._period_seconds)
             if precedes_period:
                 self._replace_segments([item for item in segments if header.index < self._get_fixing_index(item[0])])
         elif header.entry_type == EntryType.MEASURED_BASELINE:

@@ -359,6 +359,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/market/baselines/from-history:
+    post:
+      operationId: deriveBaselines
+      summary: Journal baselines that are derived from the statements of recent like days
+      x-roles: [administrator]
+      parameters:
+        - {name: days, in: query, description: The London days after today that get baselines too., schema: {type: integer, minimum: 0, maximum: 7, default: 1}}
+        - {name: import_id, in: query, description: A repeated request with the same id also reports what earlier attempts added or changed., schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200": {$ref: "#/components/responses/MarketImport"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/market/bid-offer-prices:
     post:
       operationId: importBidOfferPrices

@@ -53,6 +53,13 @@ final class AuditHistory {
    */
   record ExpectedRevision(long period, long inputSeal, long dueSecond) {}
 
+  /**
+   * An alarm that lasts until the auditor accepts it.
+   *
+   * @param key what the auditor names to accept it
+   */
+  record Finding(Alarm alarm, String key) {}
+
   /** The content of the state file. */
   record Snapshot(
       int formatVersion,
@@ -60,15 +67,17 @@ final class AuditHistory {
       Map<Long, Period> periods,
       Map<Long, String> sealHashes,
       List<ExpectedRevision> expectedRevisions,
-      List<BaselineAudit.Claim> mismatchedBaselines) {
+      List<BaselineAudit.Claim> mismatchedBaselines,
+      List<Finding> findings) {
     static final Snapshot EMPTY =
-        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of());
+        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of(), List.of());
   }
 
   private final NavigableMap<Long, Period> periods;
   private final Map<Long, String> sealHashes;
   private final List<ExpectedRevision> expectedRevisions;
   private final Set<BaselineAudit.Claim> mismatchedBaselines;
+  private final Set<Finding> findings;
   private int periodSeconds;
 
   AuditHistory(Snapshot snapshot) {
@@ -77,6 +86,7 @@ final class AuditHistory {
     sealHashes = new TreeMap<>(snapshot.sealHashes());
     expectedRevisions = new ArrayList<>(snapshot.expectedRevisions());
     mismatchedBaselines = new LinkedHashSet<>(snapshot.mismatchedBaselines());
+    findings = new LinkedHashSet<>(snapshot.findings());
   }
 
   Snapshot createSnapshot() {
@@ -86,7 +96,13 @@ final class AuditHistory {
         periods,
         sealHashes,
         expectedRevisions,
-        List.copyOf(mismatchedBaselines));
+        List.copyOf(mismatchedBaselines),
+        List.copyOf(findings));
+  }
+
+  /** Returns the modifiable set. */
+  Set<Finding> getFindings() {
+    return findings;
   }
 
   /** Returns the modifiable set of the measured baselines that the readings contradict. */

@@ -80,7 +80,7 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
       names = "--accept-baseline",
       paramLabel = "PERIOD",
       split = ",",
-      description = "Period indexes whose measured baselines raise no alarm.")
+      description = "Period indexes whose baselines raise no alarm.")
   private List<Long> acceptedBaselinePeriods = new ArrayList<>();
 
   @Option(

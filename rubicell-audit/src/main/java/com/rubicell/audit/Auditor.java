@@ -8,6 +8,7 @@ import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
@@ -46,7 +47,7 @@ final class Auditor {
    *
    * @param from the first period of a new audit, in any form that the API accepts
    * @param acceptedEntries the indexes of entries that need no receipt
-   * @param acceptedBaselinePeriods the periods whose measured baselines raise no alarm
+   * @param acceptedBaselinePeriods the periods whose baselines raise no alarm
    */
   record Settings(
       Path trustFile,
@@ -145,6 +146,9 @@ final class Auditor {
     history.getMismatchedBaselines().stream()
         .filter(claim -> !settings.acceptedBaselinePeriods().contains(claim.period()))
         .forEach(claim -> alarms.add(new Alarm(Kind.BASELINE, claim.describeMismatch())));
+    history.getFindings().stream()
+        .filter(finding -> !isAccepted(finding))
+        .forEach(finding -> alarms.add(finding.alarm()));
     long cutoffSecond = now.getEpochSecond() - settings.overdueSeconds();
     if (!hasFailedBundle()) {
       alarms.addAll(history.listOverdueStatements(cutoffSecond));
@@ -153,6 +157,10 @@ final class Auditor {
       alarms.add(new Alarm(Kind.OVERDUE, "no statement has been verified since " + startTime));
     }
     return alarms;
+  }
+
+  private boolean isAccepted(AuditHistory.Finding finding) {
+    return settings.acceptedBaselinePeriods().contains(Long.valueOf(finding.key()));
   }
 
   private void addReceiptAlarms(long period, ReceiptCheck check, List<Alarm> alarms) {
@@ -309,7 +317,10 @@ final class Auditor {
       check = checksReceipts ? verified.receipts().mergeComparison(check) : verified.receipts();
     }
     List<BaselineAudit.Claim> mismatchedBaselines = checkBaselines(client, statement);
+    List<AuditHistory.Finding> findings =
+        verified == null ? checkDerivedBaselines(client, bundle) : List.of();
     history.addBundle(bundle, check);
+    history.getFindings().addAll(findings);
     history.getMismatchedBaselines().addAll(mismatchedBaselines);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
@@ -351,6 +362,28 @@ final class Auditor {
       }
     }
     return mismatches;
+  }
+
+  private List<AuditHistory.Finding> checkDerivedBaselines(
+      StatementClient client, ReplayedBundle bundle) throws IOException {
+    long period = bundle.statement().period();
+    var check = new DerivationCheck(client, periods);
+    var findings = new ArrayList<AuditHistory.Finding>();
+    for (DerivedBaseline derived : bundle.inputs().market().listDerivedBaselines()) {
+      if (!check.canRecompute(derived)) {
+        output.printf("The derived baselines of period %s use unverified periods.%n", period);
+        continue;
+      }
+      check
+          .findDifference(derived, bundle.inputs().fleet().regionIds())
+          .map(text -> "a derived baseline of period " + period + " is wrong: " + text)
+          .ifPresent(
+              message ->
+                  findings.add(
+                      new AuditHistory.Finding(
+                          new Alarm(Kind.BASELINE, message), Long.toString(period))));
+    }
+    return findings;
   }
 
   private void saveHistory() throws IOException {

@@ -56,8 +56,9 @@ final class StateDirectory implements AutoCloseable {
           object.put("ruleset_digest", "");
         }
       }
-      if (document instanceof ObjectNode object && !object.has("mismatched_baselines")) {
-        object.putArray("mismatched_baselines");
+      if (document instanceof ObjectNode object) {
+        object.withArrayProperty("mismatched_baselines");
+        object.withArrayProperty("findings");
       }
       var snapshot =
           StatementJson.decodeValue(

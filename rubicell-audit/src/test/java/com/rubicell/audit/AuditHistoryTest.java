@@ -29,6 +29,7 @@ class AuditHistoryTest {
               Map.of(PERIOD, createPeriod(1, "a")),
               Map.of(),
               List.of(),
+              List.of(),
               List.of()));
 
   @Test

@@ -47,6 +47,7 @@ class AuditStatementsCommandTest {
                   Map.of(period, verified),
                   Map.of(),
                   List.of(),
+                  List.of(),
                   List.of())));
     }
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

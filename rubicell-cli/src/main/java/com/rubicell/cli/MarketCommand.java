@@ -8,6 +8,7 @@ import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,23 +19,26 @@ import picocli.CommandLine.Parameters;
     name = "market",
     description = "Import baselines and prices from Elexon's reports, and show them.")
 public final class MarketCommand {
-  /** A file and the cluster that receives it. */
+  private static final String FILE_DESCRIPTION = "The CSV or JSON file.";
+
+  /** The cluster that receives an import. */
   static final class Upload {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
-
-    @Parameters(paramLabel = "FILE", description = "The CSV or JSON file.")
-    private Path file = Path.of("");
 
     @Option(names = "--json", description = "Print JSON.")
     private boolean printsJson;
 
-    void sendFile(String inputName) throws IOException {
+    void sendFile(String inputName, Path file) throws IOException {
+      sendImport(inputName, file.toString(), CsvReader.readBytes(file));
+    }
+
+    void sendImport(String path, String label, byte[] content) throws IOException {
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-        JsonNode result = client.importFile("/v1/market/" + inputName, CsvReader.readBytes(file));
+        JsonNode result = client.importFile("/v1/market/" + path, content);
         if (printsJson) {
           IO.println(result.toPrettyString());
         } else {
-          printImport(file, result);
+          printImport(label, result);
         }
       }
     }
@@ -87,20 +91,49 @@ public final class MarketCommand {
   @Command(
       name = "system-prices",
       description = "Import system prices. A settled period gets a correction.")
-  void importSystemPrices(@Mixin Upload upload) throws IOException {
-    upload.sendFile("system-prices");
+  void importSystemPrices(
+      @Mixin Upload upload,
+      @Parameters(paramLabel = "FILE", description = FILE_DESCRIPTION) Path file)
+      throws IOException {
+    upload.sendFile("system-prices", file);
   }
 
   @Command(name = "baselines", description = "Import baselines. Fixed periods do not change.")
-  void importBaselines(@Mixin Upload upload) throws IOException {
-    upload.sendFile("baselines");
+  void importBaselines(
+      @Mixin Upload upload,
+      @Parameters(arity = "0..1", paramLabel = "FILE", description = FILE_DESCRIPTION)
+          Optional<Path> file,
+      @Option(
+              names = "--from-history",
+              description = "Derive them from the statements of recent like days.")
+          boolean usesHistory,
+      @Option(
+              names = "--days",
+              paramLabel = "N",
+              description = "With --from-history, the days after today, 0 to 7 (default: 1).")
+          Optional<Integer> dayCount)
+      throws IOException {
+    if (file.isPresent() == usesHistory || (dayCount.isPresent() && !usesHistory)) {
+      throw new IllegalArgumentException("give either FILE, or --from-history and perhaps --days");
+    }
+    if (file.isPresent()) {
+      upload.sendFile("baselines", file.get());
+    } else {
+      upload.sendImport(
+          "baselines/from-history?days=" + dayCount.orElse(1),
+          "baselines from history",
+          new byte[0]);
+    }
   }
 
   @Command(
       name = "bid-offer-prices",
       description = "Import bid and offer prices. Fixed periods do not change.")
-  void importBidOfferPrices(@Mixin Upload upload) throws IOException {
-    upload.sendFile("bid-offer-prices");
+  void importBidOfferPrices(
+      @Mixin Upload upload,
+      @Parameters(paramLabel = "FILE", description = FILE_DESCRIPTION) Path file)
+      throws IOException {
+    upload.sendFile("bid-offer-prices", file);
   }
 
   private static String formatBaseline(JsonNode period) {
@@ -125,10 +158,10 @@ public final class MarketCommand {
     return parts.isEmpty() ? "none imported" : String.join("; ", parts);
   }
 
-  private static void printImport(Path file, JsonNode result) {
+  private static void printImport(String label, JsonNode result) {
     System.out.printf(
         "Imported %s: %s values added, %s changed, %s unchanged, %s refused%n",
-        file,
+        label,
         result.path("added_count"),
         result.path("changed_count"),
         result.path("unchanged_count"),

@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -140,6 +141,9 @@ public final class EntryValidator {
               InstructionRequest.MAX_WATTS);
         }
       }
+      case DerivedBaseline derived ->
+          validateEntry(
+              state, settings, derived.toBaseline(settings.periodSeconds()), currentPeriod);
       case BidOfferPrices prices ->
           validateEntry(state, settings, prices.toLadders(), currentPeriod);
       case BidOfferLadders ladders -> {

@@ -76,7 +76,8 @@ public final class ApiNode {
               AdministrationRoutes.register(router, access, context);
               statementRoutes.register(router);
               new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
-              new MarketRoutes(context.getSettings(), access).register(router);
+              new MarketRoutes(context.getSettings(), access, statementRoutes.getSettlers())
+                  .register(router);
             });
     context.setStatusSource(
         () -> new NodeStatus(warmUp.isDone() && client.hasQuorum(), server.getStatusDetails()));

@@ -36,6 +36,16 @@ public final class LondonCalendar {
     return (int) ((unixSecond - dayStartSecond) / periodSeconds) + 1;
   }
 
+  /** Returns how far London's clocks are ahead of UTC in a second. */
+  public static int computeOffsetSeconds(long unixSecond) {
+    LocalDate date =
+        LocalDate.ofEpochDay(Math.floorDiv(unixSecond - SUMMER_OFFSET_SECONDS, SECONDS_PER_DAY));
+    boolean isSummerTime =
+        !date.isBefore(findLastSunday(date.getYear(), Month.MARCH))
+            && date.isBefore(findLastSunday(date.getYear(), Month.OCTOBER));
+    return isSummerTime ? SUMMER_OFFSET_SECONDS : 0;
+  }
+
   private static LocalDate findLastSunday(int year, Month month) {
     return LocalDate.of(year, month, 1).with(TemporalAdjusters.lastInMonth(DayOfWeek.SUNDAY));
   }

@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.audit.SyntheticPublisher.AuditResult;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.market.LikeDayBaselines;
 import com.rubicell.vectors.SyntheticJournals;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One home exports 1 kW. Its baseline is used in the period after that of its measurement. */
+/** One home exports 1 kW. A measured baseline is used in the period after its measurement. */
 class BaselineAlarmTest {
   private static final long START_SECOND = PERIOD * 1800;
 
@@ -66,6 +68,45 @@ class BaselineAlarmTest {
 
     assertEquals(0, result.exitCode(), result.output());
     assertTrue(result.output().contains("No verified period has the readings"), result.output());
+  }
+
+  /** The first period is on a Saturday. Three entries are for the same time on the Sunday. */
+  @Test
+  void recomputesEachDerivedBaseline() throws IOException {
+    var batch = new ReadingBatchBuilder();
+    for (int second = 0; second < 1800; second++) {
+      batch.addReading(0, second, 1000, 0);
+    }
+    publisher.journals.appendReadings(0, PERIOD, batch.encode());
+    publisher.publishPeriods(PERIOD + 1);
+    long period = PERIOD + 48;
+    DerivedBaseline derived =
+        new LikeDayBaselines(publisher, PERIOD + 1)
+            .deriveBaseline(CALLER, period, List.of("north"));
+    assertEquals(List.of(new DerivedBaseline.Level(0, 1000)), derived.regions());
+    publisher.journals.appendEntry(derived);
+    publisher.journals.appendEntry(
+        new DerivedBaseline(
+            CALLER,
+            period,
+            derived.method(),
+            derived.sources(),
+            List.of(new DerivedBaseline.Level(0, 999))));
+    publisher.journals.appendEntry(
+        new DerivedBaseline(
+            CALLER, period, derived.method(), derived.sources().subList(0, 1), derived.regions()));
+    publisher.publishPeriods(period);
+
+    AuditResult result = publisher.runAudit();
+
+    String prefix = "ALARM baseline: a derived baseline of period " + period + " is wrong: ";
+    assertEquals(
+        List.of(
+            prefix + "the statements do not give 999 W for region north",
+            prefix + "it names other revisions than its method reads"),
+        result.output().lines().filter(line -> line.startsWith("ALARM")).toList());
+    assertEquals(1, publisher.runAudit().exitCode());
+    assertEquals(0, publisher.runAudit("--accept-baseline=" + period).exitCode());
   }
 
   private void publishMeasurement(long watts) throws IOException {

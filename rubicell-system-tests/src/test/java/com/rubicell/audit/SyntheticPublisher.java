@@ -13,6 +13,7 @@ import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.market.LikeDayBaselines;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.SyntheticJournals;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** Settles synthetic journals, and serves their statements and bundles as an api node does. */
-final class SyntheticPublisher implements AutoCloseable {
+final class SyntheticPublisher implements AutoCloseable, LikeDayBaselines.Statements {
   final SyntheticJournals journals;
 
   private final Path root;
@@ -117,6 +118,17 @@ final class SyntheticPublisher implements AutoCloseable {
   }
 
   @Override
+  public synchronized int countRevisions(long period) {
+    return (int) summaries.stream().filter(summary -> summary.period() == period).count();
+  }
+
+  @Override
+  public byte[] readStatement(long period, int revision) throws IOException {
+    return Files.readAllBytes(
+        root.resolve("bundles/" + period + "-r" + revision + "/statement.json"));
+  }
+
+  @Override
   public void close() {
     server.stop(0);
   }
@@ -144,9 +156,7 @@ final class SyntheticPublisher implements AutoCloseable {
           default ->
               switch (path.length) {
                 case 3 -> listStatements(getNumber(query, "from"), getNumber(query, "to"));
-                case 5 ->
-                    Files.readAllBytes(
-                        root.resolve("bundles/" + path[3] + "-r" + path[4] + "/statement.json"));
+                case 5 -> readStatement(Long.parseLong(path[3]), Integer.parseInt(path[4]));
                 default -> listBundle(path[3] + "-r" + path[4]);
               };
         };

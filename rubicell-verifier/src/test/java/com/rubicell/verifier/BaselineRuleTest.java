@@ -9,10 +9,12 @@ import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.vectors.BundleSigner;
@@ -134,6 +136,23 @@ class BaselineRuleTest {
 
     appendReadings(60, (_, _) -> 0);
     assertEquals(180, settlePeriod().netPence());
+  }
+
+  @Test
+  void appliesADerivedBaselineUntilAnInstructionFixesIt() throws IOException {
+    startJournals(PAY_AS_INSTRUCTED, 1);
+    importBaseline(0);
+    var sources = List.of(new DerivedBaseline.Source(PERIOD - 2, 0, Digest.ZERO));
+    for (long watts : new long[] {1000, 2000}) {
+      journals.appendEntry(
+          new DerivedBaseline(
+              CALLER, PERIOD, "any", sources, List.of(new DerivedBaseline.Level(0, watts))));
+      journals.appendBooking("a" + watts, START_MILLIS + 60 * watts - 60_000, 3000, 60, PRICE);
+    }
+    appendReadings(120, (_, _) -> 3000);
+
+    assertEquals(240, settlePeriod().netPence());
+    verifyWithBothVerifiers("revision 0");
   }
 
   @Test

@@ -15,16 +15,21 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.settlement.LondonCalendar;
 import com.rubicell.settlement.market.MarketCsv;
+import com.rubicell.settler.query.SettlerClient;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Imports and shows prices and baselines. An invalid file journals nothing. */
 public final class MarketRoutes {
@@ -32,6 +37,7 @@ public final class MarketRoutes {
   private static final int MAX_BODY_BYTES = 128 << 20;
 
   private static final int DEFAULT_PERIOD_COUNT = 48;
+  private static final int MAX_DERIVED_DAY_COUNT = 7;
 
   private enum Input {
     SYSTEM_PRICES,
@@ -48,8 +54,10 @@ public final class MarketRoutes {
 
   private final ClusterSettings settings;
   private final DispatchAccess access;
+  private final SettlerClient settlers;
 
-  public MarketRoutes(ClusterSettings settings, DispatchAccess access) {
+  public MarketRoutes(ClusterSettings settings, DispatchAccess access, SettlerClient settlers) {
+    this.settlers = settlers;
     this.settings = settings;
     this.access = access;
   }
@@ -68,6 +76,16 @@ public final class MarketRoutes {
                   FleetStatus.class,
                   fleet -> importFile(request, input, fleet)));
     }
+    router.addPost(
+        "/v1/market/baselines/from-history?days&import_id",
+        ApiRouter.ADMINISTRATORS,
+        0,
+        request ->
+            access.fetchReply(
+                request,
+                new DispatchRequest.GetFleet(1),
+                FleetStatus.class,
+                fleet -> importDerivedBaselines(request, fleet)));
     router.addGet(
         "/v1/regions/:id/market-inputs?first_period&period_count",
         ApiRouter.READERS,
@@ -115,6 +133,76 @@ public final class MarketRoutes {
         entries.iterator(),
         new MarketImportReport(
             periodSeconds, regionIds, skippedUnits, MarketCsv.listWarnings(request.getBody())));
+  }
+
+  private void importDerivedBaselines(ApiRequest request, FleetStatus fleet) {
+    long dayCount = request.getLongParameter("days", 1, 0, MAX_DERIVED_DAY_COUNT);
+    long importId =
+        ImportIds.computeImportId(
+            request, ImportIds.findCallerImportId(request), "history", Long.toString(dayCount));
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Upload upload = deriveUpload(request, fleet, dayCount, importId);
+            request.resume(() -> sendNextEntry(upload));
+          } catch (IOException e) {
+            request.sendProblem(new ApiException(503, "no_quorum", String.valueOf(e.getMessage())));
+          } catch (RuntimeException e) {
+            request.resume(
+                () -> {
+                  throw e;
+                });
+          }
+        });
+  }
+
+  private Upload deriveUpload(ApiRequest request, FleetStatus fleet, long dayCount, long importId)
+      throws IOException {
+    int periodSeconds = settings.periodSeconds();
+    long second = fleet.timeMillis() / 1_000;
+    long firstPeriod = second / periodSeconds + 1;
+    long endPeriod =
+        Math.ceilDiv(
+            LondonCalendar.computeDayStartSecond(
+                LondonCalendar.computeSettlementDate(second).plusDays(dayCount + 1)),
+            periodSeconds);
+    List<String> regionIds = fleet.regions().stream().map(RegionStatus::regionId).toList();
+    Fields.requireRange(
+        "the number of periods times regions",
+        (endPeriod - firstPeriod) * regionIds.size(),
+        0,
+        MarketCsv.MAX_VALUE_COUNT);
+    List<DerivedBaseline> entries =
+        new BaselineDerivation(settlers, periodSeconds)
+            .deriveBaselines(request.getCaller().toString(), firstPeriod, endPeriod, regionIds);
+    if (entries.stream().allMatch(entry -> entry.regions().isEmpty())) {
+      throw DispatchAccess.createRejection(
+          "no period from "
+              + formatPeriodStart(firstPeriod)
+              + " to "
+              + formatPeriodStart(endPeriod)
+              + " has a like day with 90% of its readings and no instruction");
+    }
+    int[] derivedCounts = new int[regionIds.size()];
+    entries.forEach(
+        entry -> entry.regions().forEach(level -> derivedCounts[level.regionIndex()]++));
+    List<String> warnings =
+        IntStream.range(0, regionIds.size())
+            .filter(region -> derivedCounts[region] < entries.size())
+            .mapToObj(
+                region ->
+                    "region %s has no usable like day for %s of the %s periods, whose baselines are unchanged"
+                        .formatted(
+                            regionIds.get(region),
+                            entries.size() - derivedCounts[region],
+                            entries.size()))
+            .toList();
+    return new Upload(
+        request,
+        importId,
+        firstPeriod,
+        entries.stream().filter(entry -> !entry.regions().isEmpty()).iterator(),
+        new MarketImportReport(periodSeconds, regionIds, List.of(), warnings));
   }
 
   private void sendNextEntry(Upload upload) {

@@ -51,6 +51,10 @@ public final class StatementRoutes {
     this.periodSeconds = node.getSettings().periodSeconds();
   }
 
+  public SettlerClient getSettlers() {
+    return settlers;
+  }
+
   public void register(ApiRouter router) {
     String statementPath = "/v1/statements/:period/:revision";
     addRoute(router, "/v1/statements?from&to", (request, _) -> sendStatementPage(request));

@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.CarriedLadders;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MarketImportRecord.Change;
@@ -35,7 +36,11 @@ public final class ImportPlan {
     switch (proposal) {
       case BidOfferPrices prices -> planPrices(prices.toLadders());
       case BidOfferLadders ladders -> planPrices(ladders);
-      case Baseline baseline -> planBaseline(baseline);
+      case Baseline baseline -> planBaseline(baseline).ifPresent(entries::add);
+      case DerivedBaseline derived ->
+          planBaseline(derived.toBaseline(ledger.getPeriodSeconds()))
+              .map(accepted -> MarketLedger.groupByRegion(accepted).keySet())
+              .ifPresent(regions -> entries.add(derived.filterRegions(regions::contains)));
       case SystemPriceVersion version -> planSystemPrice(version.price(), Optional.of(version));
       default -> planSystemPrice((SystemPrice) proposal, Optional.empty());
     }
@@ -43,7 +48,12 @@ public final class ImportPlan {
 
   public static boolean isProposal(DispatchEntry entry) {
     return switch (entry) {
-      case BidOfferPrices _, BidOfferLadders _, Baseline _, SystemPrice _, SystemPriceVersion _ ->
+      case BidOfferPrices _,
+          BidOfferLadders _,
+          Baseline _,
+          DerivedBaseline _,
+          SystemPrice _,
+          SystemPriceVersion _ ->
           true;
       default -> false;
     };
@@ -54,7 +64,7 @@ public final class ImportPlan {
     String input =
         switch (proposal) {
           case BidOfferPrices _, BidOfferLadders _ -> "prices";
-          case Baseline _ -> "baselines";
+          case Baseline _, DerivedBaseline _ -> "baselines";
           default -> "system price";
         };
     return input + " of period " + getPeriod(proposal);
@@ -167,7 +177,7 @@ public final class ImportPlan {
   /**
    * An entry replaces a region's whole baseline, so it repeats the part that the proposal omits.
    */
-  private void planBaseline(Baseline proposal) {
+  private Optional<Baseline> planBaseline(Baseline proposal) {
     List<Baseline.Segment> accepted = new ArrayList<>();
     MarketLedger.groupByRegion(proposal)
         .forEach(
@@ -189,9 +199,9 @@ public final class ImportPlan {
                 accepted.addAll(merged);
               }
             });
-    if (!accepted.isEmpty()) {
-      entries.add(new Baseline(proposal.caller(), period, accepted));
-    }
+    return accepted.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Baseline(proposal.caller(), period, accepted));
   }
 
   private void planSystemPrice(SystemPrice proposal, Optional<SystemPriceVersion> version) {

@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MarketImportRecord;
@@ -130,6 +131,7 @@ public final class MarketLedger {
                   region ->
                       getOrAddRegion(region.regionIndex())
                           .addMeasurement(baseline.period(), region));
+      case DerivedBaseline derived -> applyEntry(derived.toBaseline(getPeriodSeconds()));
       case Baseline baseline ->
           groupByRegion(baseline)
               .forEach(
@@ -208,6 +210,10 @@ public final class MarketLedger {
 
   long getPeriod(long timeMillis) {
     return Math.floorDiv(timeMillis, periodMillis);
+  }
+
+  int getPeriodSeconds() {
+    return (int) (periodMillis / 1000);
   }
 
   Instant getPeriodStart(long period) {

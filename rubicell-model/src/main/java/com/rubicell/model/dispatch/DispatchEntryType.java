@@ -58,6 +58,7 @@ public enum DispatchEntryType {
   FLEET_IMPORT_PART_WITH_RESERVES(60, FleetImportPart.class, 5),
   RESERVE_CHANGE(61, ReserveChange.class),
   EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
+  DERIVED_BASELINE(65, DerivedBaseline.class),
   SEAL_DELAY(71, SealDelay.class),
   FLEET_IMPORT_PART_WITH_ZONES(72, FleetImportPart.class),
   ZONE_CHANGE(73, ZoneChange.class),
@@ -133,7 +134,7 @@ public enum DispatchEntryType {
       case SPARSE_DELIVERY -> DELIVERY;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
       case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
-      case MEASURED_BASELINE -> BASELINE;
+      case MEASURED_BASELINE, DERIVED_BASELINE -> BASELINE;
       case FLEET_IMPORT_PART_WITH_RESERVES, FLEET_IMPORT_PART_WITH_ZONES -> FLEET_IMPORT_PART;
       default -> this;
     };

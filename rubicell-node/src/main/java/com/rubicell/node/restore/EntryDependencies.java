@@ -10,6 +10,7 @@ import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
@@ -83,6 +84,8 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case ShardAddition addition -> addition.shard() == state.getShardCount();
       case Baseline baseline ->
           hasRegions(baseline.segments().stream().mapToInt(Baseline.Segment::regionIndex), 0);
+      case DerivedBaseline derived ->
+          canApplyEntry(derived.toBaseline(settings.periodSeconds()), timeMillis);
       case BidOfferPrices prices ->
           hasRegions(
               prices.regions().stream().mapToInt(BidOfferPrices.RegionPrices::regionIndex), 0);

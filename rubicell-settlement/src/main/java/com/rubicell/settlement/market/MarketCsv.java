@@ -33,7 +33,7 @@ import java.util.stream.LongStream;
  */
 public final class MarketCsv {
   /** Bounds the memory and the journal space of one file: over ten years of half hours. */
-  private static final int MAX_VALUE_COUNT = 200_000;
+  public static final int MAX_VALUE_COUNT = 200_000;
 
   private static final String SELL_PRICE = "System Sell Price(£/MWh) or systemSellPrice";
   private static final String BUY_PRICE = "System Buy Price(£/MWh) or systemBuyPrice";

@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Fields;
@@ -20,6 +21,7 @@ import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionBaseline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +32,7 @@ public final class MarketInputs {
   private final Map<Integer, List<PowerProfile>> baselineByRegion = new TreeMap<>();
   private final Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
   private final Map<Integer, RegionLadder> ladderByRegion = new TreeMap<>();
+  private final List<DerivedBaseline> derivedBaselines = new ArrayList<>();
   private final List<OfflineList> offlineLists = new ArrayList<>();
   private final PeriodInterval interval;
   private final boolean hasBaselineRule;
@@ -55,6 +58,10 @@ public final class MarketInputs {
       switch (DispatchEntry.decode(entry).orElseThrow()) {
         case SystemPrice price -> systemPrice = Optional.of(price.price());
         case Baseline baseline when isBeforePeriod -> applyBaseline(index, baseline);
+        case DerivedBaseline derived when isBeforePeriod -> {
+          applyBaseline(index, derived.toBaseline(interval.seconds()));
+          derivedBaselines.add(derived.filterRegions(region -> index < getFixingIndex(region)));
+        }
         case MeasuredBaseline baseline when hasBaselineRule ->
             baseline.regions().forEach(region -> applyMeasurement(index, isBeforePeriod, region));
         case BidOfferPrices prices ->
@@ -74,6 +81,7 @@ public final class MarketInputs {
 
   public static boolean includesType(int entryType) {
     return entryType == DispatchEntryType.BASELINE.getNumber()
+        || entryType == DispatchEntryType.DERIVED_BASELINE.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
         || entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
@@ -85,6 +93,11 @@ public final class MarketInputs {
   public static boolean isFinalAtClose(int entryType) {
     return entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
         || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber();
+  }
+
+  /** Lists the derived baselines that applied, even if a later entry replaced them. */
+  public List<DerivedBaseline> listDerivedBaselines() {
+    return Collections.unmodifiableList(derivedBaselines);
   }
 
   RegionBaseline createBaseline(int regionIndex) {

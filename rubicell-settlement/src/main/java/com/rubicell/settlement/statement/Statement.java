@@ -77,7 +77,16 @@ public record Statement(
       long netPence,
       @Nullable PayAsInstructedResult payAsInstructed,
       @Nullable GbBalancingResult gbBalancing,
-      @Nullable Assessment assessment) {}
+      @Nullable Assessment assessment) {
+    /** Returns whether an instruction was billed, or a reading followed one. */
+    public boolean wasInstructed() {
+      return energy.attributedJ() != 0
+          || (payAsInstructed != null && !payAsInstructed.lines().isEmpty())
+          || (gbBalancing != null
+              && (gbBalancing.offerJ().signum() != 0 || gbBalancing.bidJ().signum() != 0))
+          || (assessment != null && assessment.secondsWithoutBaseline() > 0);
+    }
+  }
 
   /**
    * In the third format, how a region's output was measured against its baseline.

@@ -65,6 +65,12 @@ The estimate is replicated state, which each applied re-split advances. Journali
 
 **Losses become room at the next export.** Deducting them on import frees 10% of each block's capacity again, so consecutive blocks could import 1/0.9 of the free capacity.
 
+**A baseline is a flow that no split controls.** Between spans, it takes from each row pro rata to its power limit, down to the end of the last charge level. An imported baseline counts in both directions, since
+otherwise a day's cycle would leave no offer for tomorrow. A measured one covers minutes, so it only deducts. Ignoring it sold 28 kWh of which the homes used 20 first (`HomeBaselineTest`).
+
+**Regions divide the total less their baselines.** Pro rata to capacity, a total equal to the baselines' sum moved regions of 4 kW and -2 kW to 1 kW each, and paid for both changes. Such levels are not in proportion to the profile, so
+they need the capacity for its whole duration. A profile that only fits in proportion is near the capacity, where baselines change little, and is divided as before.
+
 **A booking's columns are provisional.** They are pro rata to the power limits, and the start entry splits again.
 
 ## Cost

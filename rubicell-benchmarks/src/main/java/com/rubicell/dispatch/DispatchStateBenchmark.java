@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.query.EventStore;
@@ -11,6 +10,7 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.Correction;
 import com.rubicell.dispatch.split.ParallelLoop;
+import com.rubicell.dispatch.split.RegionConditions;
 import com.rubicell.dispatch.split.SplitPolicy;
 import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
@@ -226,7 +226,7 @@ public final class DispatchStateBenchmark {
   }
 
   private static BookingPlanner createPlanner(DispatchState state, Schedule schedule) {
-    return new BookingPlanner(state, schedule, _ -> ChargeOverrun.ZERO, 0);
+    return new BookingPlanner(state, schedule, RegionConditions.NONE, 0);
   }
 
   private static <S> void measureSnapshot(

@@ -383,7 +383,11 @@ final class InstructionDecision {
 
   private BookingPlanner createPlanner() {
     planners.add(
-        new BookingPlanner(state, schedule, context.delivery()::sumChargeOverrun, timeMillis));
+        new BookingPlanner(
+            state,
+            schedule,
+            new LeaderConditions(context.delivery(), context.market()),
+            timeMillis));
     return planners.getLast();
   }
 

@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Region;
@@ -49,7 +48,7 @@ public final class WearBenchmark {
           ParallelLoop.SEQUENTIAL,
           (_, _, _) -> Correction.NONE,
           timeMillis ->
-              new BookingPlanner(state, state.getSchedule(), _ -> ChargeOverrun.ZERO, timeMillis));
+              new BookingPlanner(state, state.getSchedule(), RegionConditions.NONE, timeMillis));
   private final List<FleetRow> fleet =
       NamedWorkload.STRESS
           .generateWorkload(NamedWorkload.STRESS.createOptions(2 * BATTERY_COUNT, 60, 5, 1))

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.DispatchFixture;
 import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
@@ -261,7 +260,7 @@ class SplitterTest {
   }
 
   private static BookingPlanner createPlanner(DispatchState state) {
-    return new BookingPlanner(state, state.getSchedule(), _ -> ChargeOverrun.ZERO, 0);
+    return new BookingPlanner(state, state.getSchedule(), RegionConditions.NONE, 0);
   }
 
   private static List<RegionSplit> splitFeasible(DispatchState state, Profile profile) {

@@ -61,6 +61,12 @@ final class BatteryClasses {
   /** By class. That of {@link #NO_CAPACITY} is null, and that of an empty class is invalid. */
   private EnergyHistogram.Bucket[] buckets = {};
 
+  private int totalMemberCount;
+
+  int countMembers() {
+    return totalMemberCount;
+  }
+
   /** Adds offsets that are out of service until there are {@code offsetCount}. */
   void extendTo(int offsetCount) {
     int wordCount = Math.ceilDiv(offsetCount, Long.SIZE);
@@ -256,6 +262,7 @@ final class BatteryClasses {
 
   private void updateHistogram(int classIndex, int sign) {
     if (classIndex != NO_CAPACITY) {
+      totalMemberCount += sign;
       buckets[classIndex].addBattery(
           sign,
           getChargeLevel(classIndex),

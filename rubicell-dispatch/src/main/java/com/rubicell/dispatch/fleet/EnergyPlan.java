@@ -26,12 +26,12 @@ public final class EnergyPlan {
     boolean reverses = false;
     for (int index = 0; index < flows.size(); index++) {
       Flow flow = flows.get(index);
-      reverses |= flow.direction() != flows.getFirst().direction();
+      reverses |= flow.isBaseline() || flow.direction() != flows.getFirst().direction();
       table.addNextFlow();
       if (reverses && canImprove(index, flow.excessJoules())) {
         reduceShortage(index, flow.excessJoules());
       }
-      if (flow.reservesExcess() && flow.excessJoules() > 0) {
+      if (flow.kind() == Flow.Kind.SCHEDULED_LEVEL && flow.excessJoules() > 0) {
         unreservedJoules[index] = table.reserveExcess();
       }
     }

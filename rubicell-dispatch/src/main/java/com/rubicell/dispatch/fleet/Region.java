@@ -265,6 +265,11 @@ public final class Region {
     return watts;
   }
 
+  /** Returns the number of batteries that are available and in service. */
+  public int countAvailable() {
+    return classes.countMembers();
+  }
+
   public int countExcluded() {
     return excludedOffsets.cardinality();
   }

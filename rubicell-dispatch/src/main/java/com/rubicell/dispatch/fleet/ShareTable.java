@@ -70,8 +70,15 @@ final class ShareTable {
   /** Divides the next flow by time to go. */
   void addNextFlow() {
     Flow flow = flows.get(flowCount);
-    shares[flowCount] = energy.moveEnergy(flow);
-    missingJoules[flowCount] = flow.joules() - Arrays.stream(shares[flowCount]).sum();
+    if (flow.isBaseline()) {
+      shares[flowCount] = new long[getRowCount()];
+      for (int row = 0; row < getRowCount(); row++) {
+        energy.followBaseline(flow, row);
+      }
+    } else {
+      shares[flowCount] = energy.moveEnergy(flow);
+      missingJoules[flowCount] = flow.joules() - Arrays.stream(shares[flowCount]).sum();
+    }
     reservedJoules[flowCount++] = NO_JOULES;
     stepCount += 60 + 3L * getRowCount();
   }
@@ -158,12 +165,16 @@ final class ShareTable {
     energy.copyRow(row, initialEnergy);
     for (int index = 0; index < flowCount; index++) {
       Flow flow = flows.get(index);
-      long usableJoules = energy.getJoules(flow.direction(), row);
-      long share = Math.clamp(usableJoules, 0, shares[index][row]);
-      missingJoules[index] += shares[index][row] - share;
-      shares[index][row] = share;
-      maxShares[index][row] = usableJoules < 0 ? 0 : energy.computeMaxJoules(flow, row);
-      energy.moveShare(flow.direction(), row, share);
+      if (flow.isBaseline()) {
+        energy.followBaseline(flow, row);
+      } else {
+        long usableJoules = energy.getJoules(flow.direction(), row);
+        long share = Math.clamp(usableJoules, 0, shares[index][row]);
+        missingJoules[index] += shares[index][row] - share;
+        shares[index][row] = share;
+        maxShares[index][row] = usableJoules < 0 ? 0 : energy.computeMaxJoules(flow, row);
+        energy.moveShare(flow.direction(), row, share);
+      }
       if (reservedJoules[index].length > 0) {
         energy.deductJoules(flow.direction(), row, reservedJoules[index][row]);
       }

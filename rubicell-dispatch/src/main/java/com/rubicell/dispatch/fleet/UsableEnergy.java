@@ -18,6 +18,9 @@ public final class UsableEnergy {
   private final long[][] limitWatts;
   private final long[][] joules;
 
+  /** The energy of one charge level, by row. */
+  private final long[] levelJoules;
+
   /** Losses become room at the next export, so that consecutive imports cannot use them. */
   private final long[] lostJoules;
 
@@ -26,7 +29,9 @@ public final class UsableEnergy {
 
   private final WaterFilling filling = new WaterFilling();
 
-  private UsableEnergy(long[][] limitWatts, long[][] cumulativeWatts, long[][] joules) {
+  private UsableEnergy(
+      long[][] limitWatts, long[][] cumulativeWatts, long[] levelJoules, long[][] joules) {
+    this.levelJoules = levelJoules;
     this.cumulativeWatts = cumulativeWatts;
     this.limitWatts = limitWatts;
     this.joules = joules;
@@ -37,7 +42,10 @@ public final class UsableEnergy {
   public static UsableEnergy createFromRows(List<Row> rows, ChargeOverrun overrun) {
     var energy =
         new UsableEnergy(
-            new long[2][rows.size()], new long[2][rows.size() + 1], new long[2][rows.size()]);
+            new long[2][rows.size()],
+            new long[2][rows.size() + 1],
+            new long[rows.size()],
+            new long[2][rows.size()]);
     long reserveWattHours = 0;
     long fullWattHours = 0;
     for (Row row : rows) {
@@ -46,6 +54,7 @@ public final class UsableEnergy {
     }
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);
+      energy.levelJoules[i] = -computeJoules(Direction.EXPORT, 0, row.capacityWattHours());
       energy.limitWatts[0][i] = row.exportLimitWatts();
       energy.limitWatts[1][i] = row.importLimitWatts();
       for (Direction direction : Direction.values()) {
@@ -91,7 +100,10 @@ public final class UsableEnergy {
 
   public UsableEnergy createCopy() {
     return new UsableEnergy(
-        limitWatts, cumulativeWatts, new long[][] {joules[0].clone(), joules[1].clone()});
+        limitWatts,
+        cumulativeWatts,
+        levelJoules,
+        new long[][] {joules[0].clone(), joules[1].clone()});
   }
 
   public long sumLimitWatts(Direction direction, Flow.Rows rows) {
@@ -125,6 +137,26 @@ public final class UsableEnergy {
       moveShare(flow.direction(), row, shares[row]);
     }
     return shares;
+  }
+
+  /** A released battery also uses the last charge level, which no setpoint does. */
+  void followBaseline(Flow flow, int row) {
+    int index = flow.direction().ordinal();
+    if (row >= flow.rows().first() && row < flow.rows().end() && limitWatts[index][row] > 0) {
+      long share =
+          Math.clamp(
+              joules[index][row] + levelJoules[row],
+              0,
+              Proportions.scaleUp(
+                  flow.joules() - flow.excessJoules(),
+                  limitWatts[index][row],
+                  sumLimitWatts(flow.direction(), flow.rows())));
+      if (flow.kind() == Flow.Kind.IMPORTED_BASELINE) {
+        moveShare(flow.direction(), row, share);
+      } else {
+        deductJoules(flow.direction(), row, share);
+      }
+    }
   }
 
   void moveShare(Direction direction, int row, long share) {

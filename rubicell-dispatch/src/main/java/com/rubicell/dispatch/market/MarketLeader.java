@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.market;
 
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -10,6 +12,7 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +63,38 @@ public final class MarketLeader {
   /** Returns the last period that can bill an accepted instruction, even a displaced one, or 0. */
   public long findLastCoveredPeriod() {
     return ledger.findLastCoveredPeriod();
+  }
+
+  /** Returns the baseline that an instruction over {@code span} would be settled with. */
+  public RegionBaseline findBaseline(int regionIndex, Span span, long timeMillis) {
+    long firstPeriod = ledger.getPeriod(span.startMillis());
+    long lastPeriod = ledger.getPeriod(span.endMillis() - 1);
+    if (!ledger.hasBaselineRule(lastPeriod)) {
+      return RegionBaseline.ZERO;
+    }
+    RegionMarket region = ledger.getRegion(regionIndex);
+    List<Profile> segments = new ArrayList<>();
+    region
+        .listBaselines(firstPeriod, lastPeriod)
+        .forEach(
+            (period, periodSegments) -> {
+              long periodMillis = ledger.getPeriodStart(period).toEpochMilli();
+              for (Baseline.Segment segment : periodSegments) {
+                int seconds = segment.endOffsetSeconds() - segment.startOffsetSeconds();
+                segments.add(
+                    new Profile(
+                        periodMillis + 1000L * segment.startOffsetSeconds(),
+                        new int[] {0, 1000 * seconds},
+                        new long[] {segment.startWatts(), segment.endWatts()}));
+              }
+            });
+    segments.sort(Comparator.comparingLong(Profile::startMillis));
+    Measurement measurement =
+        region
+            .findFixedMeasurement(firstPeriod)
+            .or(() -> selectMeasurement(regionIndex, timeMillis))
+            .orElseGet(() -> meter.createFallback(regionIndex, timeMillis));
+    return new RegionBaseline(segments, measurement.watts());
   }
 
   /** Returns why an instruction over {@code span} must be refused, if a region lacks prices. */

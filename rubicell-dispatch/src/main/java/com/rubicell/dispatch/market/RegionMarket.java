@@ -178,6 +178,10 @@ final class RegionMarket {
     return Optional.ofNullable(importedPrices.floorEntry(period)).map(Map.Entry::getValue);
   }
 
+  Map<Long, List<Baseline.Segment>> listBaselines(long firstPeriod, long lastPeriod) {
+    return baselines.subMap(firstPeriod, true, lastPeriod, true);
+  }
+
   List<Baseline.Segment> getBaseline(long period) {
     return baselines.getOrDefault(period, List.of());
   }

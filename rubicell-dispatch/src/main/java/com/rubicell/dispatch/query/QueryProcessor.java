@@ -20,6 +20,7 @@ import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.BookingPlanner;
+import com.rubicell.dispatch.split.RegionConditions;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
@@ -55,6 +56,7 @@ public final class QueryProcessor {
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
+  private final RegionConditions conditions;
 
   private final PacedQueue generalQueries = new PacedQueue();
 
@@ -126,7 +128,12 @@ public final class QueryProcessor {
   }
 
   public QueryProcessor(
-      LeaderLog log, DispatchState state, DeliveryCoordinator delivery, SealCoordinator seals) {
+      LeaderLog log,
+      DispatchState state,
+      DeliveryCoordinator delivery,
+      SealCoordinator seals,
+      RegionConditions conditions) {
+    this.conditions = conditions;
     this.log = log;
     this.state = state;
     this.delivery = delivery;
@@ -399,11 +406,16 @@ public final class QueryProcessor {
         ? createPlanner(timeMillis)
             .computeCapacityWatts(
                 regionIndex, direction, new Span(startMillis, startMillis + durationMillis))
-        : state
-            .getFleet()
-            .getRegion(regionIndex)
-            .computeCapacity(direction, durationMillis)
-            .totalWatts();
+        : createPlanner(timeMillis)
+            .deductUncontrolledOutput(
+                regionIndex,
+                direction,
+                timeMillis,
+                state
+                    .getFleet()
+                    .getRegion(regionIndex)
+                    .computeCapacity(direction, durationMillis)
+                    .totalWatts());
   }
 
   private DispatchReply.RegionSchedule describeSchedule(String regionId) {
@@ -435,8 +447,7 @@ public final class QueryProcessor {
   }
 
   private BookingPlanner createPlanner(long timeMillis) {
-    planners.add(
-        new BookingPlanner(state, state.getSchedule(), delivery::sumChargeOverrun, timeMillis));
+    planners.add(new BookingPlanner(state, state.getSchedule(), conditions, timeMillis));
     return planners.getLast();
   }
 

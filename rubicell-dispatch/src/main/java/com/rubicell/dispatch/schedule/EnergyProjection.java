@@ -11,6 +11,7 @@ import com.rubicell.dispatch.fleet.Flow;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.UsableEnergy;
+import com.rubicell.dispatch.market.RegionBaseline;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
@@ -37,6 +38,7 @@ public final class EnergyProjection {
 
   private static final int BISECTION_COUNT = 6;
 
+  private final RegionBaseline baseline;
   private final Region region;
   private final List<Row> rows;
   private final Schedule schedule;
@@ -78,32 +80,16 @@ public final class EnergyProjection {
     }
   }
 
-  /** A segment of a profile, with its power multiplied by {@code sign}. */
-  private record Ramp(int sign, long firstWatts, long lastWatts, long millis) {
-    long getPeakWatts() {
-      return Math.max(firstWatts, lastWatts);
-    }
-
-    long computeJoulesAbove(long watts) {
-      long high = getPeakWatts() - watts;
-      long low = Math.min(firstWatts, lastWatts) - watts;
-      return high <= 0
-          ? 0
-          : low >= 0
-              ? Proportions.scaleValue(high + low, millis, 2000)
-              : Proportions.scaleValue(
-                  high, Proportions.scaleValue(millis, high, high - low), 2000);
-    }
-  }
-
   /** {@code transferMillis} is when the planned moves and retirements take effect. */
   public EnergyProjection(
       Fleet fleet,
       Schedule schedule,
       int regionIndex,
       ChargeOverrun overrun,
+      RegionBaseline baseline,
       long transferMillis,
       long timeMillis) {
+    this.baseline = baseline;
     this.schedule = schedule;
     this.regionIndex = regionIndex;
     this.transferMillis = transferMillis;
@@ -225,7 +211,9 @@ public final class EnergyProjection {
     List<Flow> flows = listFlows(schedule.getLevels(regionIndex));
     int flowIndex = flows.stream().map(Flow::direction).toList().indexOf(direction);
     Long2LongOpenHashMap joulesByGroup = new Long2LongOpenHashMap();
-    if (flowIndex >= 0 && flows.stream().anyMatch(flow -> flow.direction() != direction)) {
+    if (flowIndex >= 0
+        && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
+        && flows.stream().anyMatch(flow -> flow.isBaseline() || flow.direction() != direction)) {
       var plan = new EnergyPlan(addMargins(estimate), flows, maxPlanStepCount);
       for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
         joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));
@@ -264,14 +252,14 @@ public final class EnergyProjection {
   /** Deducts the most that the levels of a region can take from each of {@code rows}. */
   private void deductAnySplit(
       UsableEnergy energy, int sourceIndex, long untilMillis, Flow.Rows rows) {
-    List<Flow> flows = new ArrayList<>();
+    var flows = new FlowList(presentEnergy);
     for (Level level : schedule.getLevels(sourceIndex)) {
       if (rows.end() == rows.first() || level.span().startMillis() >= untilMillis) {
         break;
       }
-      addFlows(level, 0, untilMillis, rows, flows);
+      flows.addLevel(level, 0, new Span(timeMillis, Math.max(timeMillis, untilMillis)), rows);
     }
-    flows.forEach(energy::deductWorstCase);
+    flows.getFlows().forEach(energy::deductWorstCase);
   }
 
   private Outcome getScheduledOutcome() {
@@ -311,11 +299,18 @@ public final class EnergyProjection {
   }
 
   private List<Flow> listFlows(List<Level> levels) {
-    List<Flow> flows = new ArrayList<>();
+    var flows = new FlowList(presentEnergy);
+    long fromMillis = timeMillis;
     for (int i = 0; i < levels.size(); i++) {
-      addFlows(levels.get(i), i, Span.INFINITE_MILLIS, selectRows(levels.get(i).span()), flows);
+      Span span = levels.get(i).span();
+      if (fromMillis < span.startMillis()) {
+        flows.addBaseline(baseline, i, new Span(fromMillis, span.startMillis()), selectRows(span));
+      }
+      flows.addLevel(
+          levels.get(i), i, new Span(timeMillis, Span.INFINITE_MILLIS), selectRows(span));
+      fromMillis = Math.max(fromMillis, span.endMillis());
     }
-    return flows;
+    return flows.getFlows();
   }
 
   /** A battery that leaves or arrives during a span does not count for it. */
@@ -323,59 +318,5 @@ public final class EnergyProjection {
     return new Flow.Rows(
         span.endMillis() <= transferMillis ? 0 : departingEnd,
         span.startMillis() >= transferMillis ? arrivingEnd : stayingEnd);
-  }
-
-  /** Adds a flow for each part of the level, until {@code untilMillis}, between two reversals. */
-  private void addFlows(
-      Level level, int levelIndex, long untilMillis, Flow.Rows rows, List<Flow> flows) {
-    Profile profile = level.profile();
-    long fromMillis = Math.max(timeMillis, level.span().startMillis());
-    long toMillis = Math.min(untilMillis, level.span().endMillis());
-    List<Ramp> ramps = new ArrayList<>();
-    for (int point = 0; point + 1 < profile.watts().length; point++) {
-      long lower = Math.max(fromMillis, profile.startMillis() + profile.offsetsMillis()[point]);
-      long upper = Math.min(toMillis, profile.startMillis() + profile.offsetsMillis()[point + 1]);
-      if (lower >= upper) {
-        continue;
-      }
-      long first = profile.interpolateWatts(point, lower);
-      long last = profile.interpolateWatts(point, upper);
-      // A ramp through 0 W is in the flow that it ends, and in the one that it begins.
-      for (int sign : first > 0 ? new int[] {1, -1} : new int[] {-1, 1}) {
-        var ramp = new Ramp(sign, sign * first, sign * last, upper - lower);
-        if (ramp.getPeakWatts() > 0) {
-          if (!ramps.isEmpty() && ramps.getFirst().sign() != sign) {
-            flows.add(createFlow(level, levelIndex, ramps, rows));
-            ramps.clear();
-          }
-          ramps.add(ramp);
-        }
-      }
-    }
-    if (!ramps.isEmpty()) {
-      flows.add(createFlow(level, levelIndex, ramps, rows));
-    }
-  }
-
-  /** A split follows a ramp up to the sum of the power limits, and holds that sum above it. */
-  private Flow createFlow(Level level, int levelIndex, List<Ramp> ramps, Flow.Rows rows) {
-    Direction direction = ramps.getFirst().sign() > 0 ? Direction.EXPORT : Direction.IMPORT;
-    long limitWatts = presentEnergy.sumLimitWatts(direction, rows);
-    long peakWatts = 1;
-    long joules = 0;
-    long excessJoules = 0;
-    for (Ramp ramp : ramps) {
-      peakWatts = Math.max(peakWatts, Math.min(limitWatts, ramp.getPeakWatts()));
-      joules += ramp.computeJoulesAbove(0);
-      excessJoules += ramp.computeJoulesAbove(limitWatts);
-    }
-    return new Flow(
-        levelIndex,
-        direction,
-        joules,
-        excessJoules,
-        !level.isCandidate(),
-        Proportions.scaleUp(joules - excessJoules, 1000, peakWatts),
-        rows);
   }
 }

@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Proportions;
@@ -11,17 +10,20 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -32,19 +34,17 @@ public final class BookingPlanner {
   /** An instruction for now does not wait for exchanges in more spans than this. */
   private static final int MAX_URGENT_SPAN_COUNT = 128;
 
+  private static final long MAX_LEAD_MILLIS = InstructionRequest.MAX_LEAD_MILLIS;
+
   private final Fleet fleet;
   private final Schedule schedule;
-  private final IntFunction<ChargeOverrun> overrunSource;
+  private final RegionConditions conditions;
   private final long transferMillis;
   private final long timeMillis;
   private final Map<Integer, EnergyProjection> projectionByRegion = new TreeMap<>();
 
-  /** {@code overrunSource} takes a region index. */
   public BookingPlanner(
-      DispatchState state,
-      Schedule schedule,
-      IntFunction<ChargeOverrun> overrunSource,
-      long timeMillis) {
+      DispatchState state, Schedule schedule, RegionConditions conditions, long timeMillis) {
     fleet = state.getFleet();
     transferMillis =
         fleet.findTransferPeriod().stream()
@@ -52,7 +52,7 @@ public final class BookingPlanner {
             .findAny()
             .orElse(Span.INFINITE_MILLIS);
     this.schedule = schedule;
-    this.overrunSource = overrunSource;
+    this.conditions = conditions;
     this.timeMillis = timeMillis;
   }
 
@@ -72,7 +72,9 @@ public final class BookingPlanner {
                 fleet,
                 schedule,
                 regionIndex,
-                overrunSource.apply(regionIndex),
+                conditions.sumChargeOverrun(regionIndex),
+                conditions.findBaseline(
+                    regionIndex, new Span(timeMillis, timeMillis + MAX_LEAD_MILLIS), timeMillis),
                 transferMillis,
                 timeMillis));
   }
@@ -83,8 +85,63 @@ public final class BookingPlanner {
 
   /** Returns the magnitude of the greatest constant power that the region can book for a span. */
   public long computeCapacityWatts(int regionIndex, Direction direction, Span span) {
-    return computeCapacityWatts(
-        getProjection(regionIndex), direction, span, span.endMillis() - span.startMillis());
+    return deductUncontrolledOutput(
+        regionIndex,
+        direction,
+        span.startMillis(),
+        computeCapacityWatts(
+            getProjection(regionIndex), direction, span, span.endMillis() - span.startMillis()));
+  }
+
+  /**
+   * Returns the level that a region reaches if its available batteries deliver {@code watts}. Those
+   * that report but take no setpoint keep their share of the baseline, which counts only against
+   * it.
+   */
+  public long deductUncontrolledOutput(
+      int regionIndex, Direction direction, long startMillis, long watts) {
+    int reportingCount = conditions.countReportingBatteries(regionIndex);
+    int uncontrolledCount = reportingCount - fleet.getRegion(regionIndex).countAvailable();
+    if (uncontrolledCount <= 0) {
+      return watts;
+    }
+    long baselineWatts =
+        conditions
+            .findBaseline(regionIndex, new Span(startMillis, startMillis + 1), timeMillis)
+            .computeWatts(startMillis);
+    long opposedWatts = direction.getOpposite().getMagnitude(baselineWatts);
+    return Math.max(
+        0, watts - Proportions.scaleUp(opposedWatts, uncontrolledCount, reportingCount));
+  }
+
+  /** As {@link RegionShares#divideProfile}, with the regions' homes. */
+  Optional<Splitter.Infeasible> divideProfile(
+      int[] regionIndexes,
+      Profile profile,
+      RegionShares.CapacitySource source,
+      long[][] levelWatts) {
+    if (new ProfilePoints(profile.offsetsMillis(), profile.watts()).isCease()) {
+      return Optional.empty();
+    }
+    return RegionShares.divideProfile(
+        profile,
+        regionIndexes.length > 1 ? listBaselineWatts(regionIndexes, profile) : new long[0][],
+        (direction, durationMillis) -> {
+          long[] watts = source.computeWatts(direction, durationMillis);
+          Arrays.setAll(
+              watts,
+              i ->
+                  deductUncontrolledOutput(
+                      regionIndexes[i], direction, profile.startMillis(), watts[i]));
+          return watts;
+        },
+        levelWatts);
+  }
+
+  private long[][] listBaselineWatts(int[] regionIndexes, Profile profile) {
+    return Arrays.stream(regionIndexes)
+        .mapToObj(i -> conditions.findBaseline(i, profile.getSpan(), timeMillis).listWatts(profile))
+        .toArray(long[][]::new);
   }
 
   /**
@@ -97,7 +154,8 @@ public final class BookingPlanner {
         Arrays.stream(regionIndexes).mapToObj(this::getProjection).toList();
     long[][] levelWatts = new long[regionIndexes.length][profile.watts().length];
     Optional<Splitter.Infeasible> infeasible =
-        RegionShares.divideProfile(
+        divideProfile(
+            regionIndexes,
             profile,
             (direction, durationMillis) -> {
               long[] watts = new long[regionIndexes.length];
@@ -114,14 +172,12 @@ public final class BookingPlanner {
       return infeasible.get();
     }
     RegionSplit[] splits = new RegionSplit[regionIndexes.length];
+    long[][] baselineWatts = listBaselineWatts(regionIndexes, profile);
     loop.runIterations(
         splits.length,
         i ->
             splits[i] =
-                Splitter.createSplit(
-                    regionIndexes[i],
-                    levelWatts[i],
-                    watts -> encodeShares(regionIndexes[i], span, watts)));
+                createProvisionalSplit(regionIndexes[i], span, levelWatts[i], baselineWatts[i]));
     return new Splitter.Feasible(List.of(splits));
   }
 
@@ -169,15 +225,42 @@ public final class BookingPlanner {
   }
 
   /**
-   * Returns a column of shares of {@code watts}, pro rata to the power limits of the batteries that
-   * the region has throughout {@code span}: by offset, and then for the arrivals.
+   * The released output is the baseline, and the setpoints are pro rata to the power limits. Where
+   * those do not cover the rest of the level, less is released.
    */
-  private byte[] encodeShares(int regionIndex, Span span, long watts) {
-    if (watts == 0) {
-      return IntColumn.encode(new int[fleet.getRegion(regionIndex).getOffsetCount()]);
+  private RegionSplit createProvisionalSplit(
+      int regionIndex, Span span, long[] levelWatts, long[] baselineWatts) {
+    Map<Direction, long[]> limitsByDirection = new EnumMap<>(Direction.class);
+    LongFunction<long[]> limitSource =
+        watts ->
+            limitsByDirection.computeIfAbsent(
+                watts > 0 ? Direction.EXPORT : Direction.IMPORT,
+                direction -> listLimitWatts(regionIndex, span, direction));
+    long[] setpointWatts = new long[levelWatts.length];
+    long[] releasedWatts = new long[levelWatts.length];
+    for (int point = 0; point < levelWatts.length; point++) {
+      long watts = levelWatts[point] - baselineWatts[point];
+      long maxWatts = watts == 0 ? 0 : Arrays.stream(limitSource.apply(watts)).sum();
+      setpointWatts[point] = Math.clamp(watts, -maxWatts, maxWatts);
+      releasedWatts[point] = levelWatts[point] - setpointWatts[point];
     }
-    Direction direction = watts > 0 ? Direction.EXPORT : Direction.IMPORT;
-    var weights =
+    return Splitter.createSplit(
+            regionIndex,
+            setpointWatts,
+            watts ->
+                IntColumn.encode(
+                    watts == 0
+                        ? new int[fleet.getRegion(regionIndex).getOffsetCount()]
+                        : divideWatts(watts, limitSource.apply(watts))))
+        .withTerms(releasedWatts, new long[0]);
+  }
+
+  /**
+   * Returns the power limits of the batteries that the region has throughout {@code span}: by
+   * offset, and then for the arrivals.
+   */
+  private long[] listLimitWatts(int regionIndex, Span span, Direction direction) {
+    var limits =
         LongArrayList.wrap(
             fleet
                 .getRegion(regionIndex)
@@ -189,11 +272,15 @@ public final class BookingPlanner {
           .getHistogram()
           .streamLimitWatts(
               direction, i -> i == regionIndex && span.startMillis() >= transferMillis)
-          .forEach(weights::add);
+          .forEach(limits::add);
     }
-    long[] shares = Proportions.divideTotal(Math.abs(watts), weights.toLongArray());
+    return limits.toLongArray();
+  }
+
+  private static int[] divideWatts(long watts, long[] weights) {
+    long[] shares = Proportions.divideTotal(Math.abs(watts), weights);
     int[] setpoints = new int[shares.length];
-    Arrays.setAll(setpoints, offset -> direction.getSign() * (int) shares[offset]);
-    return IntColumn.encode(setpoints);
+    Arrays.setAll(setpoints, offset -> Long.signum(watts) * (int) shares[offset]);
+    return setpoints;
   }
 }

@@ -52,9 +52,17 @@ public final class RegionShares {
 
   private RegionShares() {}
 
-  /** Writes the levels to {@code levelWatts[region][point]}, unless it returns a refusal. */
-  public static Optional<Infeasible> divideProfile(
-      Profile profile, CapacitySource source, long[][] levelWatts) {
+  /**
+   * Writes the levels to {@code levelWatts[region][point]}, unless it returns a refusal.
+   *
+   * @param baselineWatts by region and point, or empty
+   */
+  static Optional<Infeasible> divideProfile(
+      Profile profile, long[][] baselineWatts, CapacitySource source, long[][] levelWatts) {
+    if (Arrays.stream(baselineWatts).flatMapToLong(Arrays::stream).anyMatch(watts -> watts != 0)
+        && divideAroundBaselines(profile, baselineWatts, source, levelWatts)) {
+      return Optional.empty();
+    }
     List<Supply> supplies = listSupplies(profile, source, /* countsWholeRamps= */ false);
     if (levelWatts.length > 1 && profile.divideAtZero().watts().length > profile.watts().length) {
       // The greater peak gives the finer unit.
@@ -77,6 +85,45 @@ public final class RegionShares {
           each -> writeLevels(profile, each.direction(), each.regionWatts(), levelWatts));
     }
     return refusal;
+  }
+
+  /**
+   * Divides the total less the baselines pro rata to how far each region can move from its own, so
+   * that none is instructed against the others. A region's level is then not in proportion to the
+   * profile, so it must be able to hold each point for the whole duration. Returns false otherwise.
+   */
+  private static boolean divideAroundBaselines(
+      Profile profile, long[][] baselineWatts, CapacitySource source, long[][] levelWatts) {
+    long durationMillis = profile.getEndMillis() - profile.startMillis();
+    long[] maxWatts = source.computeWatts(Direction.EXPORT, durationMillis);
+    long[] minWatts =
+        Arrays.stream(source.computeWatts(Direction.IMPORT, durationMillis))
+            .map(watts -> -watts)
+            .toArray();
+    long minTotalWatts = Arrays.stream(minWatts).sum();
+    long maxTotalWatts = Arrays.stream(maxWatts).sum();
+    if (Arrays.stream(profile.watts()).anyMatch(w -> w < minTotalWatts || w > maxTotalWatts)) {
+      return false;
+    }
+    for (int point = 0; point < profile.watts().length; point++) {
+      long changeWatts = profile.watts()[point];
+      for (int i = 0; i < levelWatts.length; i++) {
+        levelWatts[i][point] = Math.clamp(baselineWatts[i][point], minWatts[i], maxWatts[i]);
+        changeWatts -= levelWatts[i][point];
+      }
+      if (changeWatts != 0) {
+        long[] roomWatts = new long[levelWatts.length];
+        for (int i = 0; i < roomWatts.length; i++) {
+          roomWatts[i] =
+              Math.abs((changeWatts > 0 ? maxWatts : minWatts)[i] - levelWatts[i][point]);
+        }
+        long[] shares = Proportions.divideTotal(Math.abs(changeWatts), roomWatts);
+        for (int i = 0; i < shares.length; i++) {
+          levelWatts[i][point] += Long.signum(changeWatts) * shares[i];
+        }
+      }
+    }
+    return true;
   }
 
   /**

@@ -41,6 +41,7 @@ public final class Splitter {
   private final DispatchState state;
   private final ParallelLoop parallelLoop;
   private final Correction.Source corrections;
+  private final LongFunction<BookingPlanner> plannerSource;
   private final BookingGuard bookings;
   private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
 
@@ -64,6 +65,7 @@ public final class Splitter {
       ParallelLoop parallelLoop,
       Correction.Source corrections,
       LongFunction<BookingPlanner> plannerSource) {
+    this.plannerSource = plannerSource;
     bookings = new BookingGuard(state, plannerSource);
     this.corrections = corrections;
     this.state = state;
@@ -101,23 +103,26 @@ public final class Splitter {
     Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
     long[][] levelWatts = new long[regionCount][profile.watts().length];
     Optional<Infeasible> infeasible =
-        RegionShares.divideProfile(
-            profile,
-            (direction, durationMillis) -> {
-              long[] regionWatts = new long[regionCount];
-              loop.runIterations(
-                  regionCount,
-                  i -> {
-                    Capacity capacity =
-                        fleet
-                            .getRegion(regionIndexes[i])
-                            .computeCapacity(direction, durationMillis);
-                    capacities[i][getCapacityIndex(direction.getSign())] = capacity;
-                    regionWatts[i] = capacity.totalWatts();
-                  });
-              return regionWatts;
-            },
-            levelWatts);
+        plannerSource
+            .apply(profile.startMillis())
+            .divideProfile(
+                regionIndexes,
+                profile,
+                (direction, durationMillis) -> {
+                  long[] regionWatts = new long[regionCount];
+                  loop.runIterations(
+                      regionCount,
+                      i -> {
+                        Capacity capacity =
+                            fleet
+                                .getRegion(regionIndexes[i])
+                                .computeCapacity(direction, durationMillis);
+                        capacities[i][getCapacityIndex(direction.getSign())] = capacity;
+                        regionWatts[i] = capacity.totalWatts();
+                      });
+                  return regionWatts;
+                },
+                levelWatts);
     if (infeasible.isPresent()) {
       return infeasible.get();
     }

@@ -1,0 +1,149 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.RegionSplit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Each region has four batteries, which together can export 20 kW and 28 kWh, and import 16 kW and
+ * 24 kWh.
+ */
+class HomeBaselineTest {
+  private static final int HOUR = BookingFixture.HOUR;
+  private static final int PERIOD_SECONDS = DispatchFixture.PERIOD_SECONDS;
+
+  private final DispatchFixture cluster = new DispatchFixture(5);
+  private BookingFixture fixture;
+
+  @ParameterizedTest
+  @CsvSource({
+    // Each region moves by the same part of its room: 16 and 22 kW up, 20 and 14 kW down.
+    "2000, 4000, -2000",
+    "21000, 12000, 9000",
+    "0, 2824, -2824",
+    "-15000, -6000, -9000",
+    "40000, 20000, 20000"
+  })
+  void dividesTheTotalLessTheBaselines(long totalWatts, long northWatts, long southWatts) {
+    connectHomes(1_000, -500);
+    assertArrayEquals(
+        new long[] {northWatts, southWatts},
+        readSplits(fixture.dispatchNow("now", 600, totalWatts)).stream()
+            .mapToLong(split -> split.levelWatts()[0])
+            .toArray());
+  }
+
+  @Test
+  void journalsTheBaselineAsABookingsReleasedOutput() {
+    connectHomes(1_000, -500);
+    List<RegionSplit> splits =
+        readSplits(cluster.requireAccepted(fixture.createBooking("later", 600, 900, 21_000)));
+    assertEquals(4_000, splits.get(0).getReleasedWatts(0));
+    assertEquals(-2_000, splits.get(1).getReleasedWatts(1));
+    assertArrayEquals(new long[] {8_000, 8_000}, splits.get(0).sumSetpoints());
+    assertArrayEquals(new long[] {11_000, 11_000}, splits.get(1).sumSetpoints());
+  }
+
+  @Test
+  void releasesLessWhereABookingNeedsEveryBattery() {
+    connectHomes(1_000, 0);
+    RegionSplit split = readSplits(fixture.bookNorth("later", 600, 900, -16_000)).getFirst();
+    assertEquals(0, split.getReleasedWatts(0));
+    assertEquals(Optional.empty(), split.findViolation());
+  }
+
+  @Test
+  void offersNoEnergyThatTheHomesUseFirst() {
+    connectHomes(1_000, 0);
+    DispatchReply.RegionStatus offer = fetchNorthOffer(5 * HOUR, 2 * HOUR);
+    assertEquals(4_000.0, (double) offer.exportCapacityWatts(), 40);
+    // A measured baseline may end, so it makes no room.
+    assertEquals(12_000, offer.importCapacityWatts());
+    fixture.requireRefused(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        fixture.createBooking("too-much", 5 * HOUR, 7 * HOUR, 4_100, "north"));
+    fixture.bookNorth("fits", 5 * HOUR, 7 * HOUR, offer.exportCapacityWatts() - 5);
+    assertEquals(0, fixture.fetchNorthSchedule().spans().getFirst().missingWattHours());
+  }
+
+  @Test
+  void countsAnImportedBaselineInBothDirections() {
+    connectHomes(0, 0);
+    long firstPeriod = fixture.originMillis / 1000 / PERIOD_SECONDS + 2;
+    for (long period = firstPeriod; period < firstPeriod + 600 / PERIOD_SECONDS; period++) {
+      var segment = new Baseline.Segment(0, 0, PERIOD_SECONDS, -12_000, -12_000);
+      assertInstanceOf(
+          MarketImport.class,
+          cluster.appendEntry(new Baseline("administrator:test", period, List.of(segment))));
+    }
+    DispatchReply.RegionStatus offer = fetchNorthOffer(HOUR, 2 * HOUR);
+    assertEquals((28_000 + 1_800) / 2, offer.exportCapacityWatts());
+    assertEquals((24_000 - 2_000) / 2, offer.importCapacityWatts());
+  }
+
+  @Test
+  void deductsTheOutputOfBatteriesThatTakeNoSetpoint() {
+    connectHomes(1_000, 0);
+    cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of("north-0")));
+    DispatchReply.RegionStatus north = cluster.listRegions().getFirst();
+    assertEquals(15_000, north.exportCapacityWatts());
+    assertEquals(11_000, north.importCapacityWatts());
+    assertEquals(11_000, fetchNorthOffer(600, 600).importCapacityWatts());
+    assertEquals(
+        -11_000,
+        fixture
+            .requireRefused(
+                RefusalReason.INSUFFICIENT_CAPACITY, cluster.createRequest("now", -11_001, "north"))
+            .availableWatts());
+  }
+
+  private void connectHomes(int northWatts, int southWatts) {
+    for (String regionId : List.of("north", "south")) {
+      cluster.importRows(DispatchFixture.createRows(regionId, 4), false);
+      for (int i = 0; i < 4; i++) {
+        var inverter = new TestInverter();
+        inverter.delaySeconds = 0;
+        inverter.homeWatts = regionId.equals("north") ? northWatts : southWatts;
+        cluster.connectInverter(regionId + "-" + i, inverter);
+      }
+    }
+    cluster.runForMillis(35_000);
+    fixture = new BookingFixture(cluster, cluster.simulation.getTimeMillis() / 1000 * 1000);
+  }
+
+  private DispatchReply.RegionStatus fetchNorthOffer(int startSecond, int seconds) {
+    return cluster
+        .runQuery(
+            new DispatchRequest.GetFleet(
+                seconds, Optional.of(fixture.originMillis + 1000L * startSecond)),
+            DispatchReply.FleetStatus.class)
+        .regions()
+        .getFirst();
+  }
+
+  private List<RegionSplit> readSplits(DispatchReply.Accepted accepted) {
+    var batch = new CompletableFuture<List<Entry>>();
+    cluster.awaitLeader().journal().readEntries(accepted.index(), 1 << 20, batch::complete);
+    return DispatchEntry.decode(cluster.awaitResult(batch).getFirst())
+        .flatMap(DispatchEntry::findInstruction)
+        .orElseThrow()
+        .regions();
+  }
+}

@@ -1,0 +1,33 @@
+package com.rubicell.dispatch.market;
+
+import com.rubicell.dispatch.schedule.Profile;
+import java.util.List;
+
+/**
+ * What a region is expected to output without an instruction.
+ *
+ * @param importedSegments disjoint profiles of two points, in order of time
+ * @param measuredWatts the output at all other times
+ */
+public record RegionBaseline(List<Profile> importedSegments, long measuredWatts) {
+  public static final RegionBaseline ZERO = new RegionBaseline(List.of(), 0);
+
+  public long computeWatts(long timeMillis) {
+    for (Profile segment : importedSegments) {
+      if (segment.getSpan().contains(timeMillis)) {
+        return segment.computeWatts(timeMillis);
+      }
+    }
+    return measuredWatts;
+  }
+
+  /** Returns the baseline at each point of a profile. The last point has that just before it. */
+  public long[] listWatts(Profile profile) {
+    long[] watts = new long[profile.watts().length];
+    for (int point = 0; point < watts.length; point++) {
+      long timeMillis = profile.startMillis() + profile.offsetsMillis()[point];
+      watts[point] = computeWatts(Math.min(timeMillis, profile.getEndMillis() - 1));
+    }
+    return watts;
+  }
+}

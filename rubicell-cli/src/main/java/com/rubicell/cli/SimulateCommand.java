@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.rubicell.loadtest.bench.Administration;
 import com.rubicell.loadtest.bench.AuditorRun;
+import com.rubicell.loadtest.bench.FaultFigures;
 import com.rubicell.loadtest.bench.FleetRun;
 import com.rubicell.loadtest.bench.OperatorRun;
 import com.rubicell.loadtest.check.CheckOptions;
@@ -14,14 +15,17 @@ import com.rubicell.loadtest.workload.WorkloadDirectory;
 import com.rubicell.node.SoftHeapLimit;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.scheduling.ThreadScheduler;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.settlement.market.AcceptanceCsv;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -165,14 +169,22 @@ public final class SimulateCommand {
               defaultValue = "2",
               description = "Event loops (default: 2).")
           int threadCount,
+      @Option(
+              names = "--gateway",
+              paramLabel = "NODE",
+              description = "Connect only to this gateway, as a site of its own; repeatable.")
+          @Nullable List<String> gatewayNames,
       @Mixin FieldOptions fieldOptions)
       throws IOException, InterruptedException {
     CompletableFuture<Optional<Instant>> start =
         usesStandardInput
             ? readStartTime()
             : CompletableFuture.completedFuture(recording.startTime);
+    List<NodeId> gateways =
+        gatewayNames == null ? List.of() : gatewayNames.stream().map(NodeId::parse).toList();
     var options =
-        new FleetRun.Options(partIndex, partCount, threadCount, fieldOptions.createConditions());
+        new FleetRun.Options(
+            partIndex, partCount, threadCount, gateways, fieldOptions.createConditions());
     try (FleetRun fleet =
         new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
       ThreadScheduler.startForFleet();
@@ -244,9 +256,11 @@ public final class SimulateCommand {
     var options =
         new CheckOptions(
             cluster.configuration().getSettings(), !ignoresLinkDelay, clockErrorMillis);
+    Workload workload = run.readWorkload();
     return reportOption.writeReport(
-        new AuditorRun(cluster, run.readWorkload(), options, new ProgressLog())
-            .auditRun(historyDirectory, bundlesDirectory));
+        new AuditorRun(cluster, workload, options, new ProgressLog())
+            .auditRun(historyDirectory, bundlesDirectory)
+            .set("faults", FaultFigures.summarizeScheduledFaults(workload, historyDirectory)));
   }
 
   /** Standard input closes when the parent process dies, even from SIGKILL. */

@@ -12,9 +12,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.loadtest.bench.FaultInjector.InjectedFault;
 import com.rubicell.loadtest.bench.ResourceMonitor.Usage;
 import com.rubicell.loadtest.check.CheckOptions;
-import com.rubicell.loadtest.check.HistoryChecker;
 import com.rubicell.loadtest.history.HistoryClock;
-import com.rubicell.loadtest.history.InstructionRecord;
 import com.rubicell.loadtest.history.OperatorHistory;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.loadtest.workload.WorkloadDirectory;
@@ -47,11 +45,6 @@ public final class Benchmark implements AutoCloseable {
 
   /** The time for the operator to connect and for availability to reach the journal. */
   private static final int PREPARATION_SECONDS = 3;
-
-  /** Instructions scheduled this long before or after a fault are attributed to it. */
-  private static final long FAULT_LEAD_NANOS = MILLISECONDS.toNanos(500);
-
-  private static final long FAULT_TRAIL_NANOS = SECONDS.toNanos(5);
 
   private final Workload workload;
   private final BenchmarkOptions options;
@@ -149,7 +142,7 @@ public final class Benchmark implements AutoCloseable {
       HistoryClock.sleepUntil(startNanos - SECONDS.toNanos(1));
       long initialTerms = sumTerms();
       ObjectNode figures = measureUsage(startNanos, endNanos);
-      OperatorHistory history = operator.waitForResults().getFirst();
+      operator.waitForResults();
 
       List<InjectedFault> injectedFaults = faults.waitForResults();
       figures.put("election_count", sumTerms() - initialTerms);
@@ -159,7 +152,8 @@ public final class Benchmark implements AutoCloseable {
               sample -> injectedFaults.stream().noneMatch(fault -> affectsSample(fault, sample))));
       progress.accept("Draining readings");
       fleet.waitForExit();
-      addFaultFigures(injectedFaults, history.instructions(), endNanos, figures.putArray("faults"));
+      figures.set(
+          "faults", FaultFigures.summarizeFaults(injectedFaults, workload, directory.getHistory()));
       return figures;
     }
   }
@@ -198,36 +192,6 @@ public final class Benchmark implements AutoCloseable {
     return figures
         .put("simulator_cores", roundCores(usage.simulatorCores()))
         .put("stolen_cores", roundCores(usage.stolenCores()));
-  }
-
-  private void addFaultFigures(
-      List<InjectedFault> faults,
-      List<InstructionRecord> records,
-      long workloadEndNanos,
-      ArrayNode output)
-      throws IOException {
-    for (InjectedFault fault : faults) {
-      List<InstructionRecord> affected =
-          records.stream()
-              .filter(
-                  record ->
-                      record.scheduledNanos() >= fault.startNanos() - FAULT_LEAD_NANOS
-                          && record.scheduledNanos() < fault.endNanos() + FAULT_TRAIL_NANOS)
-              .toList();
-      ObjectNode figures =
-          output
-              .addObject()
-              .put("fault", fault.fault().getLabel())
-              .put("offset_ms", fault.fault().offsetMillis())
-              .put("duration_ms", (fault.endNanos() - fault.startNanos()) / 1_000_000);
-      fault.nodes().stream().map(Object::toString).forEach(figures.putArray("nodes")::add);
-      figures.setAll(HistoryChecker.summarizeAnswers(affected));
-      ReconnectionMeasurement.putFigures(
-          directory.getHistory(),
-          fault.startNanos(),
-          Math.min(workloadEndNanos, fault.endNanos() + FAULT_TRAIL_NANOS),
-          figures);
-    }
   }
 
   /** Summarizes every settler's recent times from a seal to a signed revision 0. */

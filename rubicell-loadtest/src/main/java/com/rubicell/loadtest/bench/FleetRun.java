@@ -10,6 +10,7 @@ import com.rubicell.loadtest.history.HistoryClock;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.loadtest.workload.WorkloadEvent.Outage;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.protocol.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,8 +32,16 @@ public final class FleetRun implements AutoCloseable {
   /** Draining ends when the number of unacknowledged readings has not changed for this long. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Selects the {@code partIndex}-th of {@code partCount} equal shares of the connections. */
-  public record Options(int partIndex, int partCount, int threadCount, FieldConditions conditions) {
+  /**
+   * Selects the {@code partIndex}-th of {@code partCount} equal shares of the connections. They use
+   * only {@code gateways}, or all if that is empty.
+   */
+  public record Options(
+      int partIndex,
+      int partCount,
+      int threadCount,
+      List<NodeId> gateways,
+      FieldConditions conditions) {
     public Options {
       if (partIndex < 0 || partIndex >= partCount || threadCount < 1) {
         throw new IllegalArgumentException(
@@ -66,7 +75,10 @@ public final class FleetRun implements AutoCloseable {
             new FleetOptions(
                 workload.fleet().subList(firstRow, endRow),
                 firstRow,
-                FleetOptions.GatewayAddress.listGateways(cluster.getTopology()),
+                options.gateways().isEmpty()
+                    ? FleetOptions.GatewayAddress.listGateways(cluster.getTopology())
+                    : FleetOptions.GatewayAddress.listAsSites(
+                        cluster.getTopology(), options.gateways()),
                 cluster.configuration().isPlaintext()
                     ? Optional.empty()
                     : Optional.of(cluster.getAuthorityDirectory()),

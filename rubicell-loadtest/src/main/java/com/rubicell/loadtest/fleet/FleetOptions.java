@@ -3,6 +3,7 @@ package com.rubicell.loadtest.fleet;
 import com.rubicell.configuration.Topology;
 import com.rubicell.loadtest.field.FieldConditions;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -36,6 +37,18 @@ public record FleetOptions(
                   new GatewayAddress(
                       topology.findSite(node).orElse(topology.getHost(node)),
                       topology.getServiceAddress(node)))
+          .toList();
+    }
+
+    /** Returns the addresses of {@code gateways}, each of which counts as a site. */
+    public static List<GatewayAddress> listAsSites(Topology topology, List<NodeId> gateways) {
+      for (NodeId node : gateways) {
+        if (!topology.getNodes(NodeRole.GATEWAY).contains(node)) {
+          throw new IllegalArgumentException(node + " is not a gateway of this cluster");
+        }
+      }
+      return gateways.stream()
+          .map(node -> new GatewayAddress(node.toString(), topology.getServiceAddress(node)))
           .toList();
     }
 

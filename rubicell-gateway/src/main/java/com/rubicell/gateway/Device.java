@@ -6,7 +6,6 @@ import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -68,13 +67,6 @@ final class Device {
   /** Returns the session of a battery number: that of {@link HubBatteries}, or else the slot. */
   @Nullable BatterySession findSessionByNumber(int number) {
     return hubBatteries == null ? findSession(number) : hubBatteries.findSession(number);
-  }
-
-  /** Returns a view of the aligned block of at most {@code blockSize} slots around {@code slot}. */
-  List<@Nullable BatterySession> listSlotBlock(int slot, int blockSize) {
-    int firstSlot = slot - slot % blockSize;
-    return Arrays.asList(sessions)
-        .subList(firstSlot, Math.min(sessions.length, firstSlot + blockSize));
   }
 
   String describeMissingEnrolment(String batteryId) {

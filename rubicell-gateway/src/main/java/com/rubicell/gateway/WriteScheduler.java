@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each connection's buffered output is written to its socket.
@@ -101,11 +100,10 @@ final class WriteScheduler implements BatterySink {
   }
 
   @Override
-  public List<@Nullable BatterySession> listHubSessions(BatterySession session) {
-    Device device = devices.getDeviceByHandle(session.getHandle());
-    return device.isHub
-        ? device.listSlotBlock(DeviceRegistry.getSlot(session.getHandle()), MAX_HUB_BATCH_SIZE)
-        : List.of();
+  public int getWriteGroup(int handle) {
+    return devices.getDeviceByHandle(handle).isHub
+        ? Integer.divideUnsigned(handle, MAX_HUB_BATCH_SIZE)
+        : NO_WRITE_GROUP;
   }
 
   @Override

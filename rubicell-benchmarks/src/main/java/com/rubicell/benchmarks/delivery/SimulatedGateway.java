@@ -11,9 +11,7 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.Simulation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The production delivery logic, which writes to {@link SimulatedHub}s. */
 final class SimulatedGateway implements BatterySink {
@@ -54,9 +52,9 @@ final class SimulatedGateway implements BatterySink {
   }
 
   @Override
-  public List<@Nullable BatterySession> listHubSessions(BatterySession session) {
-    BatterySession[] sessions = getHub(session).sessions;
-    return sessions.length == 1 ? List.of() : Arrays.asList(sessions);
+  public int getWriteGroup(int handle) {
+    int hubIndex = handle / MAX_SLOT_COUNT;
+    return hubs.get(hubIndex).sessions.length == 1 ? NO_WRITE_GROUP : hubIndex;
   }
 
   @Override

@@ -124,7 +124,7 @@ final class GatewayDeliveryTest {
     queue.replaceRows(rows, _ -> 0, 100);
     queue.replaceRows(rows, _ -> 0, 200);
     assertEquals(100, queue.getDueMillis());
-    queue.recordTurn();
+    queue.recordTimeSlice();
     queue.replaceRows(rows, _ -> 0, 300);
     assertEquals(300, queue.getDueMillis());
   }

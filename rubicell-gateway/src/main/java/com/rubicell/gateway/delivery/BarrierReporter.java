@@ -9,12 +9,16 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Tells the replicas which instructions this gateway allows them to acknowledge. */
 final class BarrierReporter {
+  /** Includes each region that has an announcement, or a superseded setpoint in flight. */
+  final BitSet regionIndexes = new BitSet();
+
   private final Environment environment;
   private final ClusterSettings settings;
   private final GatewayClock clock;
@@ -79,6 +83,7 @@ final class BarrierReporter {
         && announcement.index() > knownIndex) {
       announcementIndex = announcement.index();
       for (int regionIndex : announcement.regionIndexes()) {
+        regionIndexes.set(regionIndex);
         regionByIndex
             .apply(regionIndex)
             .pause
@@ -128,8 +133,10 @@ final class BarrierReporter {
 
   private void removeAnnouncements(long entryIndex) {
     long nowMillis = clock.getNowMillis();
-    for (GatewayRegion region : regions) {
-      region.pause.removeAnnouncements(entryIndex, nowMillis);
+    for (int index = regionIndexes.nextSetBit(0);
+        index >= 0;
+        index = regionIndexes.nextSetBit(index + 1)) {
+      regions.get(index).pause.removeAnnouncements(entryIndex, nowMillis);
     }
   }
 
@@ -138,7 +145,10 @@ final class BarrierReporter {
     boolean isHeld = nowMillis < heldUntilMillis;
     long nextCheckMillis = isHeld ? heldUntilMillis : Long.MAX_VALUE;
     List<DeliveryKey> oldestInFlight = new ArrayList<>();
-    for (GatewayRegion region : regions) {
+    for (int index = regionIndexes.nextSetBit(0);
+        index >= 0;
+        index = regionIndexes.nextSetBit(index + 1)) {
+      GatewayRegion region = regions.get(index);
       SetpointBatch batch = region.findOldestInFlight(nowMillis);
       if (batch != null) {
         oldestInFlight.add(batch.key);
@@ -147,6 +157,8 @@ final class BarrierReporter {
         oldestInFlight.add(
             new DeliveryKey(
                 region.regionIndex, Math.max(appliedIndex, region.pause.getPausedUntilIndex())));
+      } else if (!region.pause.hasAnnouncement()) {
+        regionIndexes.clear(index);
       }
     }
     long reportedIndex = isHeld ? report.appliedIndex() : appliedIndex;

@@ -42,10 +42,12 @@ public final class BatterySession {
   final BatteryLink link = new BatteryLink();
   final ResponseMonitor monitor;
   final IdentityMonitor identity;
+  final @Nullable WriteGroup group;
 
   // These change only in moveTo.
   GatewayRegion region;
   int offset;
+  int row;
   SentSetpoint sent = new SentSetpoint();
   UnverifiedContinuations continuations;
 
@@ -67,9 +69,6 @@ public final class BatterySession {
 
   /** The instruction that the latest reading names, or 0. */
   long readingInstructionIndex;
-
-  /** The battery's row in an earlier batch. It changes only with the gateway's roster. */
-  int lastRow;
 
   /**
    * The last entry for which the battery got all that it needs, or 0 if it must be served again.
@@ -112,14 +111,17 @@ public final class BatterySession {
 
   private long readingMillis = NO_TIME;
 
-  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region) {
+  BatterySession(
+      BatteryEnrolment enrolment, int handle, GatewayRegion region, @Nullable WriteGroup group) {
+    this.group = group;
     this.enrolment = enrolment;
     this.handle = handle;
     this.region = region;
     this.offset = enrolment.regionOffset();
-    this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.getMonitor(offset);
+    this.row = region.table.internOffset(offset);
+    this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.table.monitors[row];
     this.continuations = new UnverifiedContinuations(region, offset);
-    this.identity = region.getIdentityMonitor(offset);
+    this.identity = region.table.identities[row];
   }
 
   public BatteryEnrolment getEnrolment() {
@@ -145,7 +147,7 @@ public final class BatterySession {
   boolean canMoveTo(BatteryEnrolment changed, long nowMillis) {
     return isAttached
         && statusMillis != NO_TIME
-        && !region.isStatusOverdue(offset, nowMillis)
+        && !region.isStatusOverdue(row, nowMillis)
         && !changed.isRetired()
         && changed.hubId().equals(enrolment.hubId())
         && (changed.regionIndex() != region.regionIndex || changed.regionOffset() != offset);
@@ -156,10 +158,11 @@ public final class BatterySession {
    * link and status. The session must have left its region, with its leases revoked.
    */
   void moveTo(BatteryEnrolment changed, GatewayRegion newRegion) {
-    int statusDeadlineMillis = region.getStatusDeadline(offset);
+    int statusDeadlineMillis = region.table.statusDeadlinesMillis[row];
     enrolment = changed;
     region = newRegion;
     offset = changed.regionOffset();
+    row = region.table.internOffset(offset);
     sent = new SentSetpoint();
     continuations = new UnverifiedContinuations(region, offset);
     servedIndex = 0;
@@ -167,7 +170,7 @@ public final class BatterySession {
     confirmedIndex = 0;
     unconfirmedIndexes = null;
     region.addSession(this);
-    region.setStatusDeadline(offset, statusDeadlineMillis);
+    region.table.statusDeadlinesMillis[row] = statusDeadlineMillis;
   }
 
   /** Returns the value that was passed to {@link GatewayDelivery#attach}. */
@@ -208,9 +211,10 @@ public final class BatterySession {
                 expectedStatusMillis + STATUS_INTERVAL_MILLIS * 31 / 32,
                 nowMillis + 2 * STATUS_INTERVAL_MILLIS);
     expectedStatusMillis = Math.max(usualMillis, nowMillis + STATUS_INTERVAL_MILLIS);
-    region.setStatusDeadline(
-        offset,
-        Math.max(expectedStatusMillis, nowMillis + statusIntervalMillis) + STATUS_DELAY_MILLIS);
+    region.table.statusDeadlinesMillis[row] =
+        (int)
+            (Math.max(expectedStatusMillis, nowMillis + statusIntervalMillis)
+                + STATUS_DELAY_MILLIS);
     statusMillis = nowMillis;
     stateOfChargeWattHours = chargeWattHours;
     acceptsContinuations = extension.acceptsContinuations();
@@ -287,13 +291,13 @@ public final class BatterySession {
   }
 
   boolean isIdle() {
-    return region.idleOffsets.get(offset);
+    return region.table.idleRows.get(row);
   }
 
   void setIdle(boolean isIdle) {
-    region.idleOffsets.set(offset, isIdle);
+    region.table.idleRows.set(row, isIdle);
     if (isIdle) {
-      region.assignedOffsets.clear(offset);
+      region.table.assignedRows.clear(row);
     }
   }
 

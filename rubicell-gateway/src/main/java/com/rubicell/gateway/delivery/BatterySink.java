@@ -3,11 +3,11 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.model.battery.Continuation;
 import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The gateway's connections to batteries, as {@link GatewayDelivery} uses them. */
 public interface BatterySink {
+  int NO_WRITE_GROUP = -1;
+
   /**
    * Queues a setpoint for the next {@link #flush}.
    *
@@ -35,11 +35,12 @@ public interface BatterySink {
   void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent);
 
   /**
-   * Returns the sessions whose setpoints should share the write that {@code session} has just been
-   * given, even if it filled the slice. The list may contain nulls and {@code session} itself.
+   * Returns a number that the sessions whose commands share a write have in common, or {@link
+   * #NO_WRITE_GROUP}. A group gets all its commands, even if the first one filled the slice.
+   * Numbers must be reused, because delivery keeps a record of each.
    */
-  default List<@Nullable BatterySession> listHubSessions(BatterySession session) {
-    return List.of();
+  default int getWriteGroup(int handle) {
+    return NO_WRITE_GROUP;
   }
 
   /** Returns an upper bound of the time for which batteries' messages currently wait to be read. */

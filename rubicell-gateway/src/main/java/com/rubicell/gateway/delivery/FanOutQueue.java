@@ -31,19 +31,19 @@ public final class FanOutQueue {
   private int maxHeldLinkClass;
   private long waitingSinceMillis;
   private long dueMillis;
-  private boolean hasHadTurn;
+  private boolean hasHadTimeSlice;
 
   /** Makes {@code rows} the due ones, and drops all others. */
   public void replaceRows(BitSet rows, IntUnaryOperator linkClassByRow, long nowMillis) {
-    if (isEmpty() || (hasHadTurn && heldRows.isEmpty() && dueRows.isEmpty())) {
+    if (isEmpty() || (hasHadTimeSlice && heldRows.isEmpty() && dueRows.isEmpty())) {
       waitingSinceMillis = nowMillis;
     }
-    // A region that has had a turn queues again; otherwise frequent instructions for it would
+    // A region that has had a time slice queues again; otherwise frequent instructions for it would
     // starve the others.
-    dueMillis = isEmpty() || hasHadTurn ? nowMillis : dueMillis;
+    dueMillis = isEmpty() || hasHadTimeSlice ? nowMillis : dueMillis;
     // Long links go first once in each pass over the region, or they could starve the others.
     nextLongRow = dueRows.isEmpty() ? 0 : nextLongRow;
-    hasHadTurn = false;
+    hasHadTimeSlice = false;
     clear();
     dueRows.or(rows);
     for (int row = rows.nextSetBit(0); row != NO_ROW; row = rows.nextSetBit(row + 1)) {
@@ -106,12 +106,16 @@ public final class FanOutQueue {
     deferredRows.clear(row);
   }
 
-  public void recordTurn() {
-    hasHadTurn = true;
+  public void recordTimeSlice() {
+    hasHadTimeSlice = true;
   }
 
-  void deferRow(int row) {
-    deferredRows.set(row);
+  void deferRows(BitSet rows) {
+    deferredRows.or(rows);
+  }
+
+  boolean isDeferred(int row) {
+    return deferredRows.get(row);
   }
 
   /** Holds a row, or returns false if the region has waited for as long as it may. */
@@ -120,8 +124,8 @@ public final class FanOutQueue {
       return false;
     }
     maxHeldLinkClass = heldRows.isEmpty() ? linkClass : Math.max(maxHeldLinkClass, linkClass);
+    removeRow(row);
     heldRows.set(row);
-
     return true;
   }
 

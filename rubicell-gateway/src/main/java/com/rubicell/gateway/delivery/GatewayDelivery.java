@@ -17,6 +17,8 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,7 +53,9 @@ public final class GatewayDelivery implements EnrolmentView {
   private final long incarnation;
   private final GatewayClock clock;
   private final List<GatewayRegion> regions = new ArrayList<>();
+  private final Int2ObjectMap<WriteGroup> writeGroups = new Int2ObjectOpenHashMap<>();
   private final BarrierReporter barrierReporter;
+  private final SessionExaminer examiner;
   private final GatewayReporter reporter;
   private final SetpointSender sender;
   private final BatteryLookupClient lookupClient;
@@ -84,9 +88,10 @@ public final class GatewayDelivery implements EnrolmentView {
     clock = new GatewayClock(environment, settings);
     barrierReporter =
         new BarrierReporter(environment, settings, clock, leaderTracker, regions, incarnation);
+    examiner = new SessionExaminer(clock, settings.deliveryWindowMillis());
     reporter =
         new GatewayReporter(
-            environment, settings, clock, regions, incarnation, this::getAppliedIndex);
+            environment, examiner, clock, regions, incarnation, this::getAppliedIndex);
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     endedLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
@@ -201,8 +206,15 @@ public final class GatewayDelivery implements EnrolmentView {
     if (batteryIndex >= sessionsByBattery.length) {
       sessionsByBattery = Arrays.copyOf(sessionsByBattery, batteryIndex + batteryIndex / 2 + 1);
     }
+    int groupNumber = sink.getWriteGroup(handle);
     BatterySession session =
-        new BatterySession(enrolment, handle, getRegion(enrolment.regionIndex()));
+        new BatterySession(
+            enrolment,
+            handle,
+            getRegion(enrolment.regionIndex()),
+            groupNumber == BatterySink.NO_WRITE_GROUP
+                ? null
+                : writeGroups.computeIfAbsent(groupNumber, _ -> new WriteGroup()));
     sessionsByBattery[batteryIndex] = session;
     // A retired battery's session only uploads readings.
     session.isAttached = !enrolment.isRetired();
@@ -223,7 +235,7 @@ public final class GatewayDelivery implements EnrolmentView {
       session.isAttached = false;
       leaveRegion(session);
       if (clock.getNowMillis() < handoverEndMillis) {
-        session.region.startHandover(session.offset, clock.getNowMillis());
+        session.region.startHandover(session.row, clock.getNowMillis());
       }
     }
     int batteryIndex = session.getEnrolment().batteryIndex();
@@ -267,6 +279,9 @@ public final class GatewayDelivery implements EnrolmentView {
       session.servedIndex = 0;
       session.appliedIndex = 0;
     }
+    if (!session.hasRecentReading(nowMillis) && !session.isAwaitingFirstReading(nowMillis)) {
+      examiner.examineIfDue(session, nowMillis);
+    }
     sender.handleStatus(session, nowMillis);
   }
 
@@ -274,7 +289,11 @@ public final class GatewayDelivery implements EnrolmentView {
   public void recordReading(
       BatterySession session, long second, int joules, long instructionIndex) {
     if (session.isAttached) {
-      session.recordReading(second, joules, instructionIndex, clock.getNowMillis());
+      long nowMillis = clock.getNowMillis();
+      session.region.totals.beginMonitorChange(session);
+      session.recordReading(second, joules, instructionIndex, nowMillis);
+      session.region.totals.endMonitorChange(session);
+      examiner.examineIfDue(session, nowMillis);
       if (session.servedIndex == 0) {
         sender.queueIfUnserved(session, session.statusMillis);
       }
@@ -343,6 +362,7 @@ public final class GatewayDelivery implements EnrolmentView {
         region.recordSkippedEntries(clock.getNowMillis() - clock.getInputLagMillis());
       }
       region.applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis());
+      sender.addWaitingRegion(region);
     }
     hasGap = false;
     updateSequence = update.sequence();
@@ -484,7 +504,7 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private GatewayRegion getRegion(int regionIndex) {
     while (regions.size() <= regionIndex) {
-      regions.add(new GatewayRegion(regions.size()));
+      regions.add(new GatewayRegion(regions.size(), barrierReporter.regionIndexes));
     }
     return regions.get(regionIndex);
   }

@@ -2,13 +2,10 @@ package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.RegionFeed;
 import com.rubicell.model.dispatch.RegionAvailability;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's batteries and setpoints in one region. */
@@ -19,23 +16,15 @@ final class GatewayRegion {
   /** Covers a battery's backoff of up to 1 s, its handshake and its lookup. */
   private static final int HANDOVER_MILLIS = 3000;
 
-  private record Handover(int offset, long endMillis) {}
+  private record Handover(int row, long endMillis) {}
 
   final int regionIndex;
+  final SessionTable table = new SessionTable();
   final RegionPause pause = new RegionPause();
-
   final FanOutQueue queue = new FanOutQueue();
 
-  /**
-   * The batteries that have confirmed a release, or whose readings show that they follow nothing.
-   */
-  final BitSet idleOffsets = new BitSet();
-
-  /**
-   * The batteries that an entry has held since they were last seen idle. One that has fallen silent
-   * here may have got that setpoint from another gateway.
-   */
-  final BitSet assignedOffsets = new BitSet();
+  /** The totals of the interval in progress. */
+  ScanTotals totals = new ScanTotals();
 
   boolean hasRosterChanged;
   boolean hasNewBattery;
@@ -43,24 +32,16 @@ final class GatewayRegion {
   /** The last entry that ended while a battery that had missed it might be running, or 0. */
   long missedIndex;
 
-  /** Each session's availability when it was last examined; offline before that. */
-  byte[] stateByOffset = {};
-
   /**
    * By ascending index: the current batch, if any, and those whose outcomes or deadlines are
    * pending.
    */
   private final List<SetpointBatch> batches = new ArrayList<>();
 
-  private @Nullable BatterySession[] sessionsByOffset = new BatterySession[0];
-  private @Nullable ResponseMonitor[] monitorsByOffset = new ResponseMonitor[0];
-  private @Nullable IdentityMonitor[] identitiesByOffset = new IdentityMonitor[0];
+  /** The regions that the {@link BarrierReporter} must check. All regions share it. */
+  private final BitSet barrierRegionIndexes;
 
-  /** The low 32 bits of gateway times. Scanning them touches no session. */
-  private int[] statusDeadlinesMillis = {};
-
-  private final BitSet attachedOffsets = new BitSet();
-  private final BitSet rosterOffsets = new BitSet();
+  private final BitSet rosterRows = new BitSet();
   private final ArrayDeque<Handover> handovers = new ArrayDeque<>();
   private @Nullable SetpointBatch current;
   private long latestIndex;
@@ -68,64 +49,31 @@ final class GatewayRegion {
   private long supersessionMillis;
   private int statusToleranceMillis;
 
-  GatewayRegion(int regionIndex) {
+  GatewayRegion(int regionIndex, BitSet barrierRegionIndexes) {
     this.regionIndex = regionIndex;
-  }
-
-  @Nullable BatterySession findSession(int offset) {
-    return offset < sessionsByOffset.length ? sessionsByOffset[offset] : null;
-  }
-
-  /**
-   * Returns the battery's monitor, which outlasts its sessions so that reconnecting clears no
-   * evidence.
-   */
-  ResponseMonitor getMonitor(int offset) {
-    if (offset >= monitorsByOffset.length) {
-      monitorsByOffset = Arrays.copyOf(monitorsByOffset, offset + offset / 2 + 1);
-    }
-    ResponseMonitor monitor = monitorsByOffset[offset];
-    if (monitor == null) {
-      monitor = new ResponseMonitor();
-      monitorsByOffset[offset] = monitor;
-    }
-    return monitor;
-  }
-
-  IdentityMonitor getIdentityMonitor(int offset) {
-    identitiesByOffset = ObjectArrays.grow(identitiesByOffset, offset + 1);
-    IdentityMonitor identity =
-        Objects.requireNonNullElseGet(identitiesByOffset[offset], IdentityMonitor::new);
-    identitiesByOffset[offset] = identity;
-    return identity;
+    this.barrierRegionIndexes = barrierRegionIndexes;
   }
 
   void addSession(BatterySession session) {
-    if (session.offset >= sessionsByOffset.length) {
-      sessionsByOffset = Arrays.copyOf(sessionsByOffset, session.offset + session.offset / 2 + 1);
-      stateByOffset = Arrays.copyOf(stateByOffset, sessionsByOffset.length);
-      statusDeadlinesMillis = Arrays.copyOf(statusDeadlinesMillis, sessionsByOffset.length);
-    }
-    stateByOffset[session.offset] = RegionAvailability.OFFLINE;
-    sessionsByOffset[session.offset] = session;
-    attachedOffsets.set(session.offset);
-    rosterOffsets.set(session.offset);
-    idleOffsets.clear(session.offset);
+    table.addSession(session);
+    rosterRows.set(session.row);
     hasRosterChanged = true;
     hasNewBattery = true;
   }
 
-  int getStatusDeadline(int offset) {
-    return statusDeadlinesMillis[offset];
-  }
-
-  void setStatusDeadline(int offset, long deadlineMillis) {
-    statusDeadlinesMillis[offset] = (int) deadlineMillis;
+  void removeSession(BatterySession session) {
+    if (totals.examinedRows.get(session.row)) {
+      // The sums cannot drop one battery, so the other sessions are examined again.
+      totals = new ScanTotals();
+    }
+    table.removeSession(session.row);
+    rosterRows.clear(session.row);
+    hasRosterChanged = true;
   }
 
   /** {@code inputMillis} is the time up to which the gateway has read its input. */
-  boolean isStatusOverdue(int offset, long inputMillis) {
-    return (int) inputMillis - statusDeadlinesMillis[offset] > statusToleranceMillis;
+  boolean isStatusOverdue(int row, long inputMillis) {
+    return (int) inputMillis - table.statusDeadlinesMillis[row] > statusToleranceMillis;
   }
 
   /**
@@ -133,80 +81,53 @@ final class GatewayRegion {
    * second status: a needless stop on a long link delays the region's next acknowledgement.
    */
   void deprioritizeOverdueBatteries(long inputMillis) {
-    long lateCount =
-        attachedOffsets.stream()
-            .filter(offset -> (int) inputMillis - statusDeadlinesMillis[offset] > 0)
-            .count();
+    BitSet lateRows = table.selectLateRows(inputMillis);
     statusToleranceMillis =
-        lateCount * OUTAGE_DIVISOR > attachedOffsets.cardinality()
+        (long) lateRows.cardinality() * OUTAGE_DIVISOR > table.attachedRows.cardinality()
             ? 0
             : BatterySession.STATUS_INTERVAL_MILLIS;
-    if (lateCount == 0) {
-      return;
-    }
-    for (int offset = attachedOffsets.nextSetBit(0);
-        offset >= 0;
-        offset = attachedOffsets.nextSetBit(offset + 1)) {
-      if (!isStatusOverdue(offset, inputMillis)) {
+    for (int row = lateRows.nextSetBit(0); row >= 0; row = lateRows.nextSetBit(row + 1)) {
+      if (!isStatusOverdue(row, inputMillis)) {
         continue;
       }
-      if (assignedOffsets.get(offset)) {
-        idleOffsets.clear(offset);
+      if (table.assignedRows.get(row)) {
+        table.idleRows.clear(row);
       }
-      if (getLinkClass(offset) > RegionAvailability.DEPRIORITIZED_LINK_CLASS) {
-        stateByOffset[offset] = RegionAvailability.markDeprioritized(stateByOffset[offset]);
+      if (table.getLinkClass(row) > RegionAvailability.DEPRIORITIZED_LINK_CLASS) {
+        table.states[row] = RegionAvailability.markDeprioritized(table.states[row]);
         hasRosterChanged = true;
       }
     }
   }
 
-  /** Allows for entries that this gateway never saw, which may have given any battery power. */
+  /** Allows for entries that this gateway never saw, which may have held any battery. */
   void recordSkippedEntries(long inputMillis) {
-    assignedOffsets.or(idleOffsets);
-    attachedOffsets.stream()
-        .filter(offset -> isStatusOverdue(offset, inputMillis))
-        .forEach(idleOffsets::clear);
-  }
-
-  int getLinkClass(int offset) {
-    return offset < stateByOffset.length
-        ? RegionAvailability.getLinkClass(stateByOffset[offset])
-        : 0;
-  }
-
-  void removeSession(BatterySession session) {
-    sessionsByOffset[session.offset] = null;
-    attachedOffsets.clear(session.offset);
-    rosterOffsets.clear(session.offset);
-    idleOffsets.clear(session.offset);
-    hasRosterChanged = true;
+    table.assignedRows.or(table.idleRows);
+    table.attachedRows.stream()
+        .filter(row -> isStatusOverdue(row, inputMillis))
+        .forEach(table.idleRows::clear);
   }
 
   /** Keeps a removed battery in the roster, as deprioritized, while it moves to another gateway. */
-  void startHandover(int offset, long nowMillis) {
-    if (RegionAvailability.isAvailable(stateByOffset[offset])) {
-      stateByOffset[offset] = RegionAvailability.markDeprioritized(stateByOffset[offset]);
-      rosterOffsets.set(offset);
-      handovers.addLast(new Handover(offset, nowMillis + HANDOVER_MILLIS));
+  void startHandover(int row, long nowMillis) {
+    if (RegionAvailability.isAvailable(table.states[row])) {
+      table.states[row] = RegionAvailability.markDeprioritized(table.states[row]);
+      rosterRows.set(row);
+      handovers.addLast(new Handover(row, nowMillis + HANDOVER_MILLIS));
     }
   }
 
   void expireHandovers(long nowMillis) {
     while (!handovers.isEmpty() && handovers.getFirst().endMillis() <= nowMillis) {
-      int offset = handovers.removeFirst().offset();
-      rosterOffsets.set(offset, attachedOffsets.get(offset));
+      int row = handovers.removeFirst().row();
+      rosterRows.set(row, table.attachedRows.get(row));
       hasRosterChanged = true;
     }
   }
 
-  /** Returns the offsets that have a session or a handover, without copying. */
-  BitSet getRosterOffsets() {
-    return rosterOffsets;
-  }
-
-  /** Returns the offsets that have a session, without copying. */
-  BitSet getAttachedOffsets() {
-    return attachedOffsets;
+  /** Returns the rows that have a session or a handover, without copying. */
+  BitSet getRosterRows() {
+    return rosterRows;
   }
 
   /** Returns the only batch that may be sent. */
@@ -266,13 +187,36 @@ final class GatewayRegion {
       batches.add(current);
     }
     if (current != null) {
-      current.setColumns(feed);
-      SetpointBatch batch = current;
-      queue.replaceRows(
-          batch.skipIdleRows(idleOffsets, assignedOffsets),
-          row -> getLinkClass(batch.getOffset(row)),
-          nowMillis);
+      current.setColumns(feed, table);
+      queueRows(current, nowMillis);
     }
+    barrierRegionIndexes.set(regionIndex);
+  }
+
+  /** Queues every battery of {@code batch} but those that are idle and stay released. */
+  private void queueRows(SetpointBatch batch, long nowMillis) {
+    table.assignedRows.or(batch.getHeldRows());
+    BitSet idleRows = batch.copyRows();
+    idleRows.and(table.idleRows);
+    idleRows.andNot(batch.getHeldRows());
+    for (int row = idleRows.nextSetBit(0); row >= 0; row = idleRows.nextSetBit(row + 1)) {
+      batch.recordIdle(table.offsets[row]);
+    }
+    BitSet rows = batch.copyRows();
+    rows.and(table.attachedRows);
+    rows.andNot(idleRows);
+    var steadyRows = new BitSet(table.getRowCount());
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      table.markInGroup(row);
+      if (batch.getWatts(row, 0) == table.steadyWatts[row]
+          && batch.isHeld(row)
+          && batch.isConstant(row)) {
+        steadyRows.set(row);
+      }
+    }
+    rows.andNot(steadyRows);
+    queue.replaceRows(rows, table::getLinkClass, nowMillis);
+    queue.deferRows(steadyRows);
   }
 
   void finishCurrentBatch() {
@@ -280,6 +224,7 @@ final class GatewayRegion {
       current.releaseColumns();
       current = null;
       queue.clear();
+      barrierRegionIndexes.set(regionIndex);
     }
   }
 

@@ -3,11 +3,9 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.ReportSender;
-import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -18,42 +16,41 @@ import java.util.function.LongSupplier;
 final class GatewayReporter {
   static final int TICK_MILLIS = 100;
 
-  /** Each region's batteries are examined at least this often. */
-  private static final int SCAN_INTERVAL_TICKS = 10;
+  /** Each region's totals cover this many ticks. */
+  private static final int TOTALS_INTERVAL_TICKS = 10;
 
-  /** After a pause of this length, the last scans may count batteries that have left. */
+  /** After a pause of this length, the last totals may count batteries that have left. */
   private static final int MAX_TICK_AGE_MILLIS = 5000;
 
-  /** An announcement waits for at most this many sessions of a scan. */
-  private static final int SCAN_SLICE_SESSION_COUNT = 2048;
+  /** An announcement waits for at most this many sessions to be examined. */
+  private static final int SLICE_SESSION_COUNT = 2048;
 
   private final Environment environment;
-  private final ClusterSettings settings;
   private final GatewayClock clock;
   private final List<GatewayRegion> regions;
   private final ReportSender reportSender;
-  private final List<RegionScan> scans = new ArrayList<>();
-  private final ArrayDeque<RegionScan> dueScans = new ArrayDeque<>();
+  private final SessionExaminer examiner;
+  private final ArrayDeque<GatewayRegion> dueRegions = new ArrayDeque<>();
   private final LongSupplier appliedIndexSource;
   private long tickCount;
   private long tickMillis;
 
-  /** Whether the tick in progress scans every region, because it follows a pause. */
-  private boolean isRescanning;
+  /** Whether the tick in progress examines every session, because it follows a pause. */
+  private boolean isAfterPause;
 
   /** Whether a report follows the next receipt at once. */
   private boolean isReportUrgent;
 
   GatewayReporter(
       Environment environment,
-      ClusterSettings settings,
+      SessionExaminer examiner,
       GatewayClock clock,
       List<GatewayRegion> regions,
       long incarnation,
       LongSupplier appliedIndexSource) {
     this.appliedIndexSource = appliedIndexSource;
     this.environment = environment;
-    this.settings = settings;
+    this.examiner = examiner;
     this.clock = clock;
     this.regions = regions;
     reportSender = new ReportSender(environment, incarnation);
@@ -71,10 +68,10 @@ final class GatewayReporter {
 
   /** Reports before the next tick, because the leader selects setpoints by the rosters. */
   void reportRosterChanges() {
-    if (!isRescanning && !areScansStale()) {
+    if (!isAfterPause && !areTotalsStale()) {
       for (GatewayRegion region : regions) {
         if (region.hasRosterChanged) {
-          getScan(region).updateRoster();
+          publishRoster(region);
         }
       }
       isReportUrgent = true;
@@ -90,11 +87,11 @@ final class GatewayReporter {
   }
 
   void handleTick() {
-    if (!dueScans.isEmpty()) {
+    if (!dueRegions.isEmpty()) {
       return;
     }
     tickCount++;
-    isRescanning = areScansStale();
+    isAfterPause = areTotalsStale();
     long nowMillis = clock.getNowMillis();
     tickMillis = nowMillis;
     // Journal time may have been slewed back by 5% since an old grant.
@@ -106,30 +103,36 @@ final class GatewayReporter {
           && clock.getJournalTimeMillis(nowMillis) - slewMillis >= current.times.getEndMillis()) {
         region.finishCurrentBatch();
       }
-      if (isScanDue(region)) {
-        dueScans.addLast(getScan(region));
+      if (areTotalsDue(region)) {
+        if (isAfterPause) {
+          region.totals = new ScanTotals();
+        }
+        dueRegions.addLast(region);
       }
     }
-    continueScans();
+    completeTotals();
   }
 
-  private boolean isScanDue(GatewayRegion region) {
-    return isRescanning || (tickCount + region.regionIndex) % SCAN_INTERVAL_TICKS == 0;
+  private boolean areTotalsDue(GatewayRegion region) {
+    return isAfterPause || (tickCount + region.regionIndex) % TOTALS_INTERVAL_TICKS == 0;
   }
 
-  private boolean areScansStale() {
+  private boolean areTotalsStale() {
     return clock.getNowMillis() - tickMillis > MAX_TICK_AGE_MILLIS;
   }
 
-  private void continueScans() {
-    int remainingCount = SCAN_SLICE_SESSION_COUNT;
-    while (!dueScans.isEmpty()) {
-      remainingCount -= dueScans.getFirst().continueFullScan(remainingCount);
+  private void completeTotals() {
+    int remainingCount = SLICE_SESSION_COUNT;
+    while (!dueRegions.isEmpty()) {
+      GatewayRegion region = dueRegions.getFirst();
+      remainingCount -= examiner.examineRemainingSessions(region, remainingCount);
       if (remainingCount == 0) {
-        environment.schedule(0, this::continueScans);
+        environment.schedule(0, this::completeTotals);
         return;
       }
-      dueScans.removeFirst();
+      region.totals.publishTo(reportSender, region);
+      region.totals = new ScanTotals();
+      dueRegions.removeFirst();
     }
     finishTick();
   }
@@ -138,19 +141,19 @@ final class GatewayReporter {
     for (GatewayRegion region : regions) {
       region.expireHandovers(clock.getNowMillis());
       region.deprioritizeOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
-      if (isScanDue(region) || region.hasRosterChanged) {
-        getScan(region).updateRoster();
+      if (areTotalsDue(region) || region.hasRosterChanged) {
+        publishRoster(region);
       }
       for (SetpointBatch batch : region.getBatches()) {
-        if (isScanDue(region) || !batch.isAwaitingAnswers()) {
+        if (areTotalsDue(region) || !batch.isAwaitingAnswers()) {
           batch.publishResults(reportSender);
         }
       }
     }
-    if (isRescanning || !areScansStale()) {
+    if (isAfterPause || !areTotalsStale()) {
       sendReport();
     }
-    isRescanning = false;
+    isAfterPause = false;
   }
 
   private void sendReport() {
@@ -175,12 +178,9 @@ final class GatewayReporter {
     }
   }
 
-  private RegionScan getScan(GatewayRegion region) {
-    while (scans.size() <= region.regionIndex) {
-      scans.add(
-          new RegionScan(
-              regions.get(scans.size()), clock, settings.deliveryWindowMillis(), reportSender));
-    }
-    return scans.get(region.regionIndex);
+  private void publishRoster(GatewayRegion region) {
+    reportSender.setRoster(region.regionIndex, examiner.createRoster(region), region.hasNewBattery);
+    region.hasRosterChanged = false;
+    region.hasNewBattery = false;
   }
 }

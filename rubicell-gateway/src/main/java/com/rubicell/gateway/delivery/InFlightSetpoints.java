@@ -64,6 +64,7 @@ final class InFlightSetpoints {
     long deadlineMillis =
         Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
     long previousEndMillis = clock.toGatewayMillis(session.sent.getTimes().getEndMillis());
+    session.region.totals.beginMonitorChange(session);
     if (session.appliedIndex != 0 && previousEndMillis < nowMillis) {
       session.monitor.recordCommand(ResponseMonitor.RELEASED, previousEndMillis);
     }
@@ -81,9 +82,11 @@ final class InFlightSetpoints {
 
     session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
     session.setIdle(false);
+    session.region.table.steadyWatts[row] = session.sent.getSteadyWatts();
     session.monitor.recordCommand(
         batch.isHeld(row) ? setpoint.interpolateWatts(elapsedMillis) : ResponseMonitor.RELEASED,
         nowMillis);
+    session.region.totals.endMonitorChange(session);
     session.addAttempt(times.setpointIndex(), applyByUptimeMillis, deadlineMillis, nowMillis);
     batch.recordSent(deadlineMillis);
     limiter.recordSent(nowMillis);

@@ -167,11 +167,11 @@ final class LeaseRenewer {
     if (!session.link.isMissingDeadlines()) {
       return true;
     }
-    int row = batch.findRow(session);
-    return row >= 0
+    return batch.containsRow(session.row)
         && !session.link.isSlow()
         && session.sent.hasKeptPowerOf(session.appliedIndex)
-        && session.sent.hasSamePower(batch, row, clock.getJournalTimeMillis(session.statusMillis));
+        && session.sent.hasSamePower(
+            batch, session.row, clock.getJournalTimeMillis(session.statusMillis));
   }
 
   private LeaseRenewal createRenewal(

@@ -6,12 +6,12 @@ import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
-/** The sums over the reporting sessions of one region, collected during one scan. */
+/** The sums over the reporting sessions of one region, collected during one second. */
 final class ScanTotals {
   /** A gateway stops counting a battery that has left after 5 s of silence and one scan. */
   private static final int OVERLAP_MILLIS = 8000;
@@ -23,21 +23,24 @@ final class ScanTotals {
   long belowReserveWattHours;
   long aboveCapacityWattHours;
 
-  private final IntArrayList limitedOffsets = new IntArrayList();
-  private final ByteArrayOutputStream limits = new ByteArrayOutputStream();
-  private final IntArrayList steadyOffsets = new IntArrayList();
+  /** The sessions that are included, or that were examined and found offline. */
+  final BitSet examinedRows = new BitSet();
+
+  private final BitSet limitedRows = new BitSet();
+  private final BitSet steadyRows = new BitSet();
   private final List<GatewayReport.RecentBattery> recentBatteries = new ArrayList<>();
   private long deliveredWatts;
   private final OutputTotals outputs = new OutputTotals();
+  private final OutputTotals outdatedOutputs = new OutputTotals();
+  private final BitSet monitoredRows = new BitSet();
 
-  /** Adds a session whose offset is above all earlier ones. */
   void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {
     boolean hasReading = session.hasRecentReading(inputMillis);
     if (hasReading) {
       meteredWatts += session.meteredWatts;
       reportingBatteryCount++;
     }
-    if (RegionAvailability.isAvailable(session.region.stateByOffset[session.offset])) {
+    if (RegionAvailability.isAvailable(session.region.table.states[session.row])) {
       long usableWattHours = session.getUsableWattHours();
       belowReserveWattHours += Math.max(0, -usableWattHours);
       aboveCapacityWattHours +=
@@ -45,8 +48,8 @@ final class ScanTotals {
     }
     byte sessionLimits = session.getPowerLimits();
     if (sessionLimits != PowerLimits.NONE) {
-      limitedOffsets.add(session.offset);
-      limits.write(sessionLimits);
+      limitedRows.set(session.row);
+      session.region.table.powerLimits[session.row] = sessionLimits;
     }
     int outputWatts = 0;
     if (!hasReading) {
@@ -61,30 +64,54 @@ final class ScanTotals {
       recentBatteries.add(
           new GatewayReport.RecentBattery(session.offset, readingWatts, outputWatts, isOverdue));
     } else {
-      steadyOffsets.add(session.offset);
+      steadyRows.set(session.row);
     }
     if (hasReading && session.hasKnownCommand()) {
-      outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
+      monitoredRows.set(session.row);
+      endMonitorChange(session);
     } else {
       outputs.addUnmeteredBattery(session.hasAppliedLastSent() || !session.hasKnownCommand());
     }
   }
 
-  RegionOutput getOutput() {
-    return outputs.createOutput(deliveredWatts);
+  /**
+   * Call this before, and {@link #endMonitorChange} after, each change of a session's monitor. The
+   * sums must describe one moment, or a rotation could count only one of its two batteries as held.
+   */
+  void beginMonitorChange(BatterySession session) {
+    if (monitoredRows.get(session.row)) {
+      outdatedOutputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
+    }
   }
 
-  void publishTo(ReportSender reportSender, int regionIndex) {
+  void endMonitorChange(BatterySession session) {
+    if (monitoredRows.get(session.row)) {
+      outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
+    }
+  }
+
+  private RegionOutput getOutput() {
+    return outputs.createOutput(deliveredWatts).subtract(outdatedOutputs.createOutput(0));
+  }
+
+  void publishTo(ReportSender reportSender, GatewayRegion region) {
+    SessionTable table = region.table;
+    int[] rows = table.sortRowsByOffset(limitedRows);
+    byte[] limits = new byte[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      limits[index] = table.powerLimits[rows[index]];
+    }
+    recentBatteries.sort(Comparator.comparingInt(GatewayReport.RecentBattery::offset));
     reportSender.setScan(
         new GatewayReport.RegionSummary(
-            regionIndex,
+            region.regionIndex,
             meteredWatts,
             reportingBatteryCount,
             getOutput(),
             belowReserveWattHours,
             aboveCapacityWattHours,
             recentBatteries),
-        new OffsetValues(limitedOffsets.toIntArray(), limits.toByteArray()),
-        steadyOffsets.toIntArray());
+        new OffsetValues(table.selectOffsets(rows), limits),
+        table.selectOffsets(table.sortRowsByOffset(steadyRows)));
   }
 }

@@ -101,6 +101,10 @@ final class SentSetpoint {
     return isHeld;
   }
 
+  int getSteadyWatts() {
+    return isHeld && wattsByPoint == null ? finalWatts : SessionTable.NO_STEADY_WATTS;
+  }
+
   boolean hasPower() {
     return finalWatts != 0 || wattsByPoint != null;
   }

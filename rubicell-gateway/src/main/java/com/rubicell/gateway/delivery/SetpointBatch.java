@@ -3,7 +3,6 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
-import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
 import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.battery.MutableSetpoint;
@@ -27,11 +26,10 @@ final class SetpointBatch {
   private final BitSet unconfirmed = new BitSet();
   private final BitSet idle = new BitSet();
   private final BitSet continued = new BitSet();
-  private int[] offsets = {};
   private int[][] wattsByPoint = {};
   private int[][] columns = {};
+  private BitSet rows = new BitSet();
   private BitSet heldRows = new BitSet();
-  private int batteryCount;
   private int attemptCount;
   private boolean hasNewResults;
 
@@ -48,42 +46,50 @@ final class SetpointBatch {
   }
 
   /** Replaces the batteries that the batch covers, unless {@code feed} covers none. */
-  void setColumns(RegionFeed feed) {
+  void setColumns(RegionFeed feed, SessionTable table) {
     if (feed.columns().isEmpty()) {
       return;
     }
-    columns = feed.columns().stream().map(IntColumn::decode).toArray(int[][]::new);
-    offsets = PackedOffsets.decode(feed.offsets());
-    heldRows = BitSet.valueOf(feed.heldRows());
-    batteryCount = columns[0].length;
+    int[] rowByPosition = table.unpackRows(feed.offsets());
+    rows = new BitSet(table.getRowCount());
+    heldRows = new BitSet(table.getRowCount());
+    columns = new int[feed.columns().size()][table.getRowCount()];
+    for (int column = 0; column < columns.length; column++) {
+      int[] watts = IntColumn.decode(feed.columns().get(column));
+      for (int position = 0; position < watts.length; position++) {
+        int row = rowByPosition[position];
+        rows.set(row);
+        if (watts[position] != 0) {
+          columns[column][row] = watts[position];
+          heldRows.set(row);
+        }
+      }
+    }
+    BitSet.valueOf(feed.heldRows()).stream()
+        .forEach(position -> heldRows.set(rowByPosition[position]));
     wattsByPoint = new int[times.getPointCount()][];
     Arrays.setAll(wattsByPoint, point -> columns[feed.columnIndexByPoint()[point]]);
   }
 
   /** Frees the setpoints of a batch that will not be sent again. */
   void releaseColumns() {
-    offsets = new int[0];
     columns = new int[0][];
     wattsByPoint = columns;
-    batteryCount = 0;
+    rows.clear();
+    heldRows.clear();
   }
 
-  int getBatteryCount() {
-    return batteryCount;
+  /** Returns false for a battery that has attached since the leader selected the setpoints. */
+  boolean containsRow(int row) {
+    return rows.get(row);
   }
 
-  int getOffset(int row) {
-    return offsets[row];
+  BitSet copyRows() {
+    return (BitSet) rows.clone();
   }
 
-  /** Returns the row of {@code session}, or a negative number if it has none. */
-  int findRow(BatterySession session) {
-    int row = session.lastRow;
-    if (row < 0 || row >= batteryCount || offsets[row] != session.offset) {
-      row = Arrays.binarySearch(offsets, 0, batteryCount, session.offset);
-      session.lastRow = row;
-    }
-    return row;
+  BitSet getHeldRows() {
+    return heldRows;
   }
 
   int getWatts(int row, int point) {
@@ -105,7 +111,7 @@ final class SetpointBatch {
 
   /** Returns whether the battery must follow its setpoint. Otherwise it is released. */
   boolean isHeld(int row) {
-    return hasPower(row) || heldRows.get(row);
+    return heldRows.get(row);
   }
 
   int computeWatts(int row, long journalTimeMillis) {
@@ -118,25 +124,6 @@ final class SetpointBatch {
     for (int point = 0; point < times.getPointCount(); point++) {
       setpoint.setPoint(point, times.pointOffsetsMillis()[point], getWatts(row, point));
     }
-  }
-
-  /**
-   * Records those of {@code idleOffsets} that stay released, and returns the rows of all other
-   * batteries. Adds the batteries that are held to {@code assignedOffsets}.
-   */
-  BitSet skipIdleRows(BitSet idleOffsets, BitSet assignedOffsets) {
-    var rows = new BitSet(batteryCount);
-    for (int row = 0; row < batteryCount; row++) {
-      if (isHeld(row)) {
-        assignedOffsets.set(offsets[row]);
-        rows.set(row);
-      } else if (!idleOffsets.get(offsets[row])) {
-        rows.set(row);
-      } else {
-        recordIdle(offsets[row]);
-      }
-    }
-    return rows;
   }
 
   void recordIdle(int offset) {

@@ -5,6 +5,7 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +42,16 @@ final class SetpointSender {
   /** The sessions whose round trip does not fit in what remains of the grant. */
   private final ArrayDeque<BatterySession> sessionsAwaitingGrant = new ArrayDeque<>();
 
+  /** Includes each region whose queue has rows. */
+  private final BitSet waitingRegionIndexes = new BitSet();
+
   private boolean isSliceScheduled;
   private boolean isPollScheduled;
 
   // The state of the slice in progress.
   private int remainingSessionCount;
   private int minLinkClass;
-  private boolean isQueueTurn;
+  private boolean isQueueTimeSlice;
 
   SetpointSender(
       Environment environment,
@@ -72,6 +76,10 @@ final class SetpointSender {
 
   void recordInstructions(int instructionCount) {
     burstHold.recordInstructions(instructionCount, clock.getNowMillis());
+  }
+
+  void addWaitingRegion(GatewayRegion region) {
+    waitingRegionIndexes.set(region.regionIndex);
   }
 
   /** Continues sending after new setpoints or a new grant. */
@@ -185,11 +193,16 @@ final class SetpointSender {
     if (session.servedIndex == batch.key.setpointIndex() || session.isQueued) {
       return;
     }
-    int row = batch.findRow(session);
-    // A deferred row can wait for as long as others change, but its lease must not end.
-    if (row >= 0
+    int row = session.row;
+    FanOutQueue queue = session.region.queue;
+    // A deferred row can wait for as long as others change, but only while it has a lease.
+    if (batch.containsRow(row)
         && !markIfIdle(session, batch, row)
-        && (!session.region.queue.containsRow(row) || leases.isRenewalDue(session, nowMillis))) {
+        && (!queue.containsRow(row)
+            || leases.isRenewalDue(session, nowMillis)
+            || (queue.isDeferred(row)
+                && session.appliedIndex == 0
+                && session.getAttemptCount() == 0))) {
       session.isQueued = true;
       queuedSessions.addLast(session);
       scheduleSlice();
@@ -218,7 +231,7 @@ final class SetpointSender {
   private void scheduleRemainingWork() {
     if (!queuedSessions.isEmpty() || findNextRegion() != null) {
       scheduleSlice();
-    } else if (countWaitingRegions() > 0) {
+    } else if (hasUnpausedRows()) {
       schedulePoll();
     }
   }
@@ -238,18 +251,18 @@ final class SetpointSender {
   private void fillSlice(long nowMillis) {
     remainingSessionCount = MAX_SLICE_SESSION_COUNT;
     minLinkClass = burstHold.computeMinLinkClass(nowMillis);
-    for (GatewayRegion region : regions) {
-      region.queue.releaseHeldRows(minLinkClass, nowMillis);
+    for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
+      regions.get(index).queue.releaseHeldRows(minLinkClass, nowMillis);
     }
-    // Otherwise resends that keep expiring would hold up regions that have had no turn.
-    isQueueTurn = !isQueueTurn || findNextRegion() == null;
-    while (isQueueTurn && remainingSessionCount > 0 && !queuedSessions.isEmpty()) {
+    // Otherwise resends that keep expiring would hold up regions that have had no time slice.
+    isQueueTimeSlice = !isQueueTimeSlice || findNextRegion() == null;
+    while (isQueueTimeSlice && remainingSessionCount > 0 && !queuedSessions.isEmpty()) {
       serveQueuedSession(queuedSessions.removeFirst(), nowMillis);
     }
     for (GatewayRegion region = findNextRegion();
         region != null && remainingSessionCount > 0;
         region = findNextRegion()) {
-      serveRegion(region, Objects.requireNonNull(region.findCurrentBatch()), nowMillis);
+      serveRegion(region, nowMillis);
     }
   }
 
@@ -261,7 +274,8 @@ final class SetpointSender {
 
   private @Nullable GatewayRegion findEarliestRegion(boolean isDeferred) {
     GatewayRegion earliest = null;
-    for (GatewayRegion region : regions) {
+    for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
+      GatewayRegion region = regions.get(index);
       if (region.queue.hasRows(isDeferred)
           && !region.pause.isPaused()
           && (earliest == null || region.queue.getDueMillis() < earliest.queue.getDueMillis())) {
@@ -271,12 +285,22 @@ final class SetpointSender {
     return earliest;
   }
 
-  private int countWaitingRegions() {
-    int regionCount = 0;
-    for (GatewayRegion region : regions) {
-      regionCount += region.queue.isEmpty() || region.pause.isPaused() ? 0 : 1;
+  /** Returns the first index from {@code fromIndex} on of a region whose queue has rows, or -1. */
+  private int findWaitingRegion(int fromIndex) {
+    int index = waitingRegionIndexes.nextSetBit(fromIndex);
+    while (index >= 0 && regions.get(index).queue.isEmpty()) {
+      waitingRegionIndexes.clear(index);
+      index = waitingRegionIndexes.nextSetBit(index);
     }
-    return regionCount;
+    return index;
+  }
+
+  private boolean hasUnpausedRows() {
+    int index = findWaitingRegion(0);
+    while (index >= 0 && regions.get(index).pause.isPaused()) {
+      index = findWaitingRegion(index + 1);
+    }
+    return index >= 0;
   }
 
   private void serveQueuedSession(BatterySession session, long nowMillis) {
@@ -284,63 +308,70 @@ final class SetpointSender {
     SetpointBatch batch = session.region.findCurrentBatch();
     // The entry that ends a pause starts another fan-out.
     if (batch != null && session.isAttached && !session.region.pause.isPaused()) {
-      int row = batch.findRow(session);
       session.region.queue.startResendWait(nowMillis);
-      if (row >= 0
-          && serveSession(session, batch, row, /* mayDefer= */ false, nowMillis)
-          && countWaitingRegions() > 0) {
-        sendHubBatch(session, nowMillis);
+      if (batch.containsRow(session.row) && serveSession(session, batch, nowMillis)) {
+        serveGroup(session.group, nowMillis);
       }
     }
   }
 
-  private void serveRegion(GatewayRegion region, SetpointBatch batch, long nowMillis) {
+  private void serveRegion(GatewayRegion region, long nowMillis) {
     boolean isDeferred = !region.queue.hasRows(/* isDeferred= */ false);
-    boolean isAnotherRegionWaiting = countWaitingRegions() > 1;
     while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
       int row = region.queue.pollRow(isDeferred);
-      BatterySession session = region.findSession(batch.getOffset(row));
-      if (session != null && serveSession(session, batch, row, !isDeferred, nowMillis)) {
-
-        region.queue.recordTurn();
-        if (isAnotherRegionWaiting) {
-          sendHubBatch(session, nowMillis);
+      if (isDeferred || !holdRow(region, row, nowMillis)) {
+        if (serveRow(region, row, nowMillis)) {
+          region.queue.recordTimeSlice();
         }
+        serveGroup(region.table.groups[row], nowMillis);
+      }
+    }
+  }
+
+  /** Serves ahead of their regions' time slices the queued batteries that share a write. */
+  private void serveGroup(@Nullable WriteGroup group, long nowMillis) {
+    if (group == null) {
+      return;
+    }
+    BitSet positions = group.queuedPositions;
+    for (int position = positions.nextSetBit(0);
+        position >= 0;
+        position = positions.nextSetBit(position + 1)) {
+      GatewayRegion region = group.getRegion(position);
+      int row = group.getRow(position);
+      if (!region.queue.containsRow(row)) {
+        positions.clear(position);
+      } else if (!region.pause.isPaused()
+          && (region.queue.isDeferred(row) || !holdRow(region, row, nowMillis))) {
+        positions.clear(position);
+        region.queue.removeRow(row);
+        serveRow(region, row, nowMillis);
       }
     }
   }
 
   /** Returns whether the row now waits for the end of a burst. */
-  private boolean holdRow(GatewayRegion region, SetpointBatch batch, int row, long nowMillis) {
-    int linkClass = region.getLinkClass(batch.getOffset(row));
-    return linkClass < minLinkClass
-        && !batch.isStop
-        && region.queue.holdRow(row, linkClass, nowMillis);
+  private boolean holdRow(GatewayRegion region, int row, long nowMillis) {
+    int linkClass = region.table.getLinkClass(row);
+    if (linkClass >= minLinkClass
+        || Objects.requireNonNull(region.findCurrentBatch()).isStop
+        || !region.queue.holdRow(row, linkClass, nowMillis)) {
+      return false;
+    }
+    region.table.markInGroup(row);
+    addWaitingRegion(region);
+    return true;
   }
 
-  /** Serves ahead of their regions' turns the batteries that share the write to {@code session}. */
-  private void sendHubBatch(BatterySession session, long nowMillis) {
-    List<@Nullable BatterySession> hubSessions = sink.listHubSessions(session);
-    for (int index = 0; index < hubSessions.size(); index++) {
-      BatterySession other = hubSessions.get(index);
-      if (other != null
-          && other.isAttached
-          && !other.region.queue.isEmpty()
-          && !other.region.pause.isPaused()) {
-        SetpointBatch batch = Objects.requireNonNull(other.region.findCurrentBatch());
-        int row = batch.findRow(other);
-        if (row >= 0 && other.region.queue.containsRow(row)) {
-          other.region.queue.removeRow(row);
-          serveSession(other, batch, row, /* mayDefer= */ false, nowMillis);
-        }
-      }
-    }
-    remainingSessionCount -= hubSessions.size();
+  private boolean serveRow(GatewayRegion region, int row, long nowMillis) {
+    BatterySession session = region.table.sessions[row];
+    return session != null
+        && serveSession(session, Objects.requireNonNull(region.findCurrentBatch()), nowMillis);
   }
 
   /** Returns whether a setpoint or a continuation was sent. */
-  private boolean serveSession(
-      BatterySession session, SetpointBatch batch, int row, boolean mayDefer, long nowMillis) {
+  private boolean serveSession(BatterySession session, SetpointBatch batch, long nowMillis) {
+    int row = session.row;
     remainingSessionCount--;
     if (session.servedIndex == batch.key.setpointIndex()
         || markIfIdle(session, batch, row)
@@ -379,9 +410,6 @@ final class SetpointSender {
         if (!needsSetpoint && session.getAttemptCount() > 0) {
           return false;
         }
-      } else if (mayDefer && !isRepeated) {
-        session.region.queue.deferRow(row);
-        return false;
       } else if (!needsSetpoint) {
         session.servedIndex = batch.key.setpointIndex();
         if (session.continuations.isEmpty()) {
@@ -409,7 +437,7 @@ final class SetpointSender {
         || !(batch.isStop || inFlight.hasRoom(session, nowMillis))) {
       return false;
     }
-    if (holdRow(session.region, batch, row, nowMillis)) {
+    if (holdRow(session.region, row, nowMillis)) {
       return false;
     }
     // A longer link is tried under any grant that leaves half of the window, as a fresh one does.

@@ -39,15 +39,15 @@ public record RegionOutput(
       int knownCount) {
     static final Homes ZERO = new Homes(0, 0, 0, 0, 0, 0, 0);
 
-    Homes add(Homes other) {
+    Homes add(Homes other, int sign) {
       return new Homes(
-          releasedWatts + other.releasedWatts,
-          coarseReleasedCount + other.coarseReleasedCount,
-          heldCount + other.heldCount,
-          displacedWatts + other.displacedWatts,
-          unknownCount + other.unknownCount,
-          knownWatts + other.knownWatts,
-          knownCount + other.knownCount);
+          releasedWatts + sign * other.releasedWatts,
+          coarseReleasedCount + sign * other.coarseReleasedCount,
+          heldCount + sign * other.heldCount,
+          displacedWatts + sign * other.displacedWatts,
+          unknownCount + sign * other.unknownCount,
+          knownWatts + sign * other.knownWatts,
+          knownCount + sign * other.knownCount);
     }
   }
 
@@ -58,8 +58,9 @@ public record RegionOutput(
   public record Unresponsive(long commandWatts, long outputWatts) {
     static final Unresponsive ZERO = new Unresponsive(0, 0);
 
-    Unresponsive add(Unresponsive other) {
-      return new Unresponsive(commandWatts + other.commandWatts, outputWatts + other.outputWatts);
+    Unresponsive add(Unresponsive other, int sign) {
+      return new Unresponsive(
+          commandWatts + sign * other.commandWatts, outputWatts + sign * other.outputWatts);
     }
   }
 
@@ -87,16 +88,16 @@ public record RegionOutput(
       long responseJoules) {
     static final Response ZERO = new Response(0, 0, 0, 0, 0, 0, 0, 0);
 
-    Response add(Response other) {
+    Response add(Response other, int sign) {
       return new Response(
-          commandWatts + other.commandWatts,
-          outputWatts + other.outputWatts,
-          minCommandWatts + other.minCommandWatts,
-          maxCommandWatts + other.maxCommandWatts,
-          overdueWatts + other.overdueWatts,
-          slowWatts + other.slowWatts,
-          coarseMeterCount + other.coarseMeterCount,
-          responseJoules + other.responseJoules);
+          commandWatts + sign * other.commandWatts,
+          outputWatts + sign * other.outputWatts,
+          minCommandWatts + sign * other.minCommandWatts,
+          maxCommandWatts + sign * other.maxCommandWatts,
+          overdueWatts + sign * other.overdueWatts,
+          slowWatts + sign * other.slowWatts,
+          coarseMeterCount + sign * other.coarseMeterCount,
+          responseJoules + sign * other.responseJoules);
     }
   }
 
@@ -106,11 +107,19 @@ public record RegionOutput(
   }
 
   public RegionOutput add(RegionOutput other) {
+    return add(other, 1);
+  }
+
+  public RegionOutput subtract(RegionOutput other) {
+    return add(other, -1);
+  }
+
+  private RegionOutput add(RegionOutput other, int sign) {
     return new RegionOutput(
-        deliveredWatts + other.deliveredWatts,
-        uninstructedWatts + other.uninstructedWatts,
-        homes.add(other.homes),
-        unresponsive.add(other.unresponsive),
-        response.add(other.response));
+        deliveredWatts + sign * other.deliveredWatts,
+        uninstructedWatts + sign * other.uninstructedWatts,
+        homes.add(other.homes, sign),
+        unresponsive.add(other.unresponsive, sign),
+        response.add(other.response, sign));
   }
 }

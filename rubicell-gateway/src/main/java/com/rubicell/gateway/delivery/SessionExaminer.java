@@ -1,0 +1,112 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.BitSet;
+import java.util.Objects;
+
+/**
+ * Applies each session's timeouts, updates its availability and adds it to its region's totals,
+ * once in each interval of those totals. It does so when the battery reports, because the session
+ * is then in the CPU's cache. Only batteries that have not reported are visited at the interval's
+ * end.
+ */
+final class SessionExaminer {
+  /** A setpoint or probe that is not answered in this time is unconfirmed, and is sent again. */
+  private static final int ANSWER_TIMEOUT_MILLIS = 2000;
+
+  private final GatewayClock clock;
+  private final int windowMillis;
+
+  SessionExaminer(GatewayClock clock, int windowMillis) {
+    this.clock = clock;
+    this.windowMillis = windowMillis;
+  }
+
+  void examineIfDue(BatterySession session, long nowMillis) {
+    ScanTotals totals = session.region.totals;
+    if (!totals.examinedRows.get(session.row)) {
+      totals.examinedRows.set(session.row);
+      updateState(session, nowMillis);
+      long inputMillis = nowMillis - clock.getInputLagMillis();
+      if (session.isReporting(inputMillis)) {
+        totals.addSession(session, inputMillis, clock.getJournalTimeMillis(nowMillis));
+      }
+    }
+  }
+
+  /**
+   * Examines the sessions that the region's totals lack, and returns their number. Fewer than
+   * {@code maxCount} means that the totals are complete.
+   */
+  int examineRemainingSessions(GatewayRegion region, int maxCount) {
+    long nowMillis = clock.getNowMillis();
+    var rows = (BitSet) region.table.attachedRows.clone();
+    rows.andNot(region.totals.examinedRows);
+    int count = 0;
+    for (int row = rows.nextSetBit(0);
+        row >= 0 && count < maxCount;
+        row = rows.nextSetBit(row + 1)) {
+      examineIfDue(Objects.requireNonNull(region.table.sessions[row]), nowMillis);
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns the region's states. It first examines the batteries that were absent or offline. */
+  OffsetValues createRoster(GatewayRegion region) {
+    long nowMillis = clock.getNowMillis();
+    SessionTable table = region.table;
+    int[] rows = table.sortRowsByOffset(region.getRosterRows());
+    byte[] states = new byte[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      if (table.states[rows[index]] == RegionAvailability.OFFLINE) {
+        updateState(Objects.requireNonNull(table.sessions[rows[index]]), nowMillis);
+      }
+      states[index] = table.states[rows[index]];
+    }
+    return new OffsetValues(table.selectOffsets(rows), states);
+  }
+
+  private void updateState(BatterySession session, long nowMillis) {
+    long inputMillis = nowMillis - clock.getInputLagMillis();
+    long limitMillis =
+        nowMillis
+            - session.link.computeInputLagMillis(clock.getInputLagMillis())
+            - ANSWER_TIMEOUT_MILLIS
+            - windowMillis;
+    int attemptCount = session.getAttemptCount();
+    session.abandonAttempts(limitMillis);
+    if (session.continuations.hasTimedOut(inputMillis)) {
+      session.abandonContinuations();
+    }
+    boolean isProbeUnanswered =
+        session.probeSentMillis != BatterySession.NO_TIME && session.probeSentMillis < limitMillis;
+    if (isProbeUnanswered) {
+      session.probeSentMillis = BatterySession.NO_TIME;
+    }
+    if (isProbeUnanswered || session.getAttemptCount() < attemptCount) {
+      session.link.recordAnswer(
+          BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, nowMillis, windowMillis);
+    }
+    session.region.table.states[session.row] = computeState(session, inputMillis);
+  }
+
+  /** Late grants cost only the links that no longer fit in what remains of their window. */
+  private byte computeState(BatterySession session, long inputMillis) {
+    // Its readings would be refused as before_enrolment.
+    if (clock.hasReceivedGrant()
+        && session.getEnrolment().enrolmentSecond() > clock.getGrantJournalTimeMillis() / 1000) {
+      return RegionAvailability.OFFLINE;
+    }
+    byte state = session.computeAvailability(inputMillis);
+    int roundTripMillis = session.link.getLeastWindowMillis(windowMillis);
+    if (RegionAvailability.isAvailable(state) && roundTripMillis > clock.getLastingWindowMillis()) {
+      return RegionAvailability.SLOW_LINK;
+    }
+    return roundTripMillis > clock.getRecentWindowMillis()
+            || session.region.isStatusOverdue(session.row, inputMillis)
+        ? RegionAvailability.markDeprioritized(state)
+        : state;
+  }
+}

@@ -17,7 +17,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,11 +224,12 @@ final class InstructionProgress {
 
   private static long findPowerMillis(Schedule.Level level, Span span) {
     ProfilePoints points = level.profile().extractPoints(span);
-    return IntStream.range(0, points.watts().length)
-        .filter(point -> points.watts()[point] != 0)
-        .mapToLong(point -> span.startMillis() + points.offsetsMillis()[Math.max(0, point - 1)])
-        .findFirst()
-        .orElse(NEVER);
+    for (int point = 0; point < points.watts().length; point++) {
+      if (points.watts()[point] != 0) {
+        return span.startMillis() + points.offsetsMillis()[Math.max(0, point - 1)];
+      }
+    }
+    return NEVER;
   }
 
   /** Returns whether setpoints are open that were in force long enough to be sent. */
@@ -305,7 +305,12 @@ final class InstructionProgress {
   }
 
   private static boolean hasBit(byte[] bitmap) {
-    return IntStream.range(0, bitmap.length).anyMatch(index -> bitmap[index] != 0);
+    for (byte bits : bitmap) {
+      if (bits != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A battery that is held at 0 W counts too, because that changes its output. */
@@ -316,7 +321,6 @@ final class InstructionProgress {
     BitSet offsets = BitSet.valueOf(bitmap);
     return offsets.intersects(BitSet.valueOf(assignment.split().heldOffsets()))
         || assignment.split().columns().stream()
-            .map(IntColumn::decode)
-            .anyMatch(watts -> offsets.stream().anyMatch(offset -> watts[offset] != 0));
+            .anyMatch(column -> IntColumn.hasNonZeroValue(column, offsets));
   }
 }

@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.ReplicatedJournal;
+import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Cancellation;
@@ -13,7 +14,6 @@ import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.Environment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -24,7 +24,7 @@ public final class LeaderLog {
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final TreeMap<Long, List<Runnable>> tasksByIndex = new TreeMap<>();
-  private final Map<Integer, AppendedSetpoints> lastSetpointsByRegion = new TreeMap<>();
+  private final RegionTable<AppendedSetpoints> lastSetpointsByRegion = new RegionTable<>();
   private long fleetChangeIndex;
   private long fleetChangePeriod;
   private long appliedIndex;

@@ -194,7 +194,7 @@ final class AugmentingPaths {
       Direction direction, IntArrayList path, long[][] capacities, long joules) {
     long storedJoules = table.convertToStored(path.getInt(0), joules);
     for (long[] edgeCapacities : capacities) {
-      storedJoules = Math.min(storedJoules, Arrays.stream(edgeCapacities).sum());
+      storedJoules = Math.min(storedJoules, Proportions.sumValues(edgeCapacities));
     }
     var changedRows = new BitSet();
     for (int edge = 0; edge < capacities.length; edge++) {

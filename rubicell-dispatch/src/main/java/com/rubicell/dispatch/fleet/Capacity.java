@@ -3,7 +3,6 @@ package com.rubicell.dispatch.fleet;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * What each battery of a region can deliver in one direction, as magnitudes.
@@ -58,7 +57,8 @@ public record Capacity(
     int[] watts = wattsByClass.clone();
     long remainingWatts = totalWatts;
     for (int i = 0; i < watts.length; i++) {
-      if (watts[i] < MIN_WATTS) {
+      // A branch on 0 W would be unpredictable.
+      if (Integer.compareUnsigned(watts[i] - 1, MIN_WATTS - 1) < 0) {
         remainingWatts -= (long) watts[i] * memberCounts[i];
         watts[i] = 0;
       }
@@ -68,18 +68,27 @@ public record Capacity(
 
   /** Returns a copy in which each battery is a class of its own. */
   public Capacity replaceWatts(IntUnaryOperator wattsByOffset) {
-    int[] watts = IntStream.range(0, offsetCount).map(wattsByOffset).toArray();
+    int[] watts = new int[offsetCount];
+    int[] linkClasses = new int[offsetCount];
     int[] counts = new int[offsetCount];
-    Arrays.fill(counts, 1);
+    int[] classes = new int[offsetCount];
+    long newTotalWatts = 0;
+    for (int offset = 0; offset < offsetCount; offset++) {
+      watts[offset] = wattsByOffset.applyAsInt(offset);
+      linkClasses[offset] = getLinkClass(offset);
+      counts[offset] = 1;
+      classes[offset] = offset;
+      newTotalWatts += watts[offset];
+    }
     return new Capacity(
         direction,
         watts,
-        IntStream.range(0, offsetCount).map(this::getLinkClass).toArray(),
+        linkClasses,
         counts,
-        IntStream.range(0, offsetCount).toArray(),
+        classes,
         membersByLinkClass,
         offsetCount,
-        Arrays.stream(watts).asLongStream().sum());
+        newTotalWatts);
   }
 
   private Capacity replaceWatts(int[] newWattsByClass, long newTotalWatts) {

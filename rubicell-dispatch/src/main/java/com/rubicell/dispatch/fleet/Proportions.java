@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
 import java.math.BigInteger;
-import java.util.Arrays;
 
 /** Exact integer arithmetic for pro rata shares. */
 public final class Proportions {
@@ -28,13 +27,22 @@ public final class Proportions {
     return result * denominator == value * numerator ? result : result + 1;
   }
 
+  /** A stream takes ten times as long on the leader, where its call sites are megamorphic. */
+  public static long sumValues(long[] values) {
+    long sum = 0;
+    for (long value : values) {
+      sum += value;
+    }
+    return sum;
+  }
+
   /**
    * Divides {@code total}, which is positive. Rounding the running sum makes the shares add up
    * exactly, and keeps each within 1 of its exact value. None exceeds its weight if {@code total}
    * is at most the sum of the weights.
    */
   public static long[] divideTotal(long total, long[] weights) {
-    long weightSum = Arrays.stream(weights).sum();
+    long weightSum = sumValues(weights);
     long[] shares = new long[weights.length];
     long cumulativeWeight = 0;
     long assigned = 0;

@@ -77,7 +77,7 @@ final class ShareTable {
       }
     } else {
       shares[flowCount] = energy.moveEnergy(flow);
-      missingJoules[flowCount] = flow.joules() - Arrays.stream(shares[flowCount]).sum();
+      missingJoules[flowCount] = flow.joules() - Proportions.sumValues(shares[flowCount]);
     }
     reservedJoules[flowCount++] = NO_JOULES;
     stepCount += 60 + 3L * getRowCount();
@@ -87,7 +87,7 @@ final class ShareTable {
   long reserveExcess() {
     Flow flow = flows.get(flowCount - 1);
     reservedJoules[flowCount - 1] = energy.reserveExcess(flow);
-    return flow.excessJoules() - Arrays.stream(reservedJoules[flowCount - 1]).sum();
+    return flow.excessJoules() - Proportions.sumValues(reservedJoules[flowCount - 1]);
   }
 
   Checkpoint createCheckpoint() {

@@ -17,10 +17,7 @@ public final class WaterFilling {
    * returns what the bounds lack of that. The shares come out of {@code joules}.
    */
   public long reduceShares(long[] shares, long requiredJoules, long[] joules, long[] watts) {
-    long lowerSum = 0;
-    for (long share : shares) {
-      lowerSum += share;
-    }
+    long lowerSum = Proportions.sumValues(shares);
     if (lowerSum <= requiredJoules) {
       return requiredJoules - lowerSum;
     }

@@ -55,9 +55,12 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
   }
 
   public boolean hasPowerAfter(long timeMillis) {
-    return timeMillis < getEndMillis()
-        && Arrays.stream(watts, findSegment(timeMillis), watts.length)
-            .anyMatch(value -> value != 0);
+    for (int i = findSegment(timeMillis); timeMillis < getEndMillis() && i < watts.length; i++) {
+      if (watts[i] != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -108,12 +111,14 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
    */
   public Profile dropSegmentsBefore(long timeMillis) {
     int first = findSegment(timeMillis);
-    int shiftMillis = offsetsMillis[first];
+    if (first == 0 && offsetsMillis[0] == 0) {
+      return this;
+    }
+    int[] newOffsetsMillis = new int[offsetsMillis.length - first];
+    Arrays.setAll(newOffsetsMillis, i -> offsetsMillis[first + i] - offsetsMillis[first]);
     return new Profile(
-        startMillis + shiftMillis,
-        Arrays.stream(offsetsMillis, first, offsetsMillis.length)
-            .map(offset -> offset - shiftMillis)
-            .toArray(),
+        startMillis + offsetsMillis[first],
+        newOffsetsMillis,
         Arrays.copyOfRange(watts, first, watts.length));
   }
 
@@ -164,10 +169,11 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
 
   /** Returns this profile with each point raised by {@code thousandths} of its power. */
   public Profile addTrim(int thousandths) {
-    return new Profile(
-        startMillis,
-        offsetsMillis,
-        Arrays.stream(watts).map(value -> value + value * thousandths / 1000).toArray());
+    long[] newWatts = new long[watts.length];
+    for (int i = 0; i < watts.length; i++) {
+      newWatts[i] = watts[i] + watts[i] * thousandths / 1000;
+    }
+    return new Profile(startMillis, offsetsMillis, newWatts);
   }
 
   /** Returns the point with the greatest power in a direction, or -1 if no point has any. */
@@ -185,7 +191,8 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
 
   /** Returns the greatest magnitude of power in a direction, which may be 0. */
   public long computePeakWatts(Direction direction) {
-    return Arrays.stream(watts).map(direction::getMagnitude).max().orElseThrow();
+    int peakIndex = findPeakIndex(direction);
+    return peakIndex < 0 ? 0 : Math.abs(watts[peakIndex]);
   }
 
   /**

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.delivery.leader.RegionSetpoints;
+import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.model.column.ColumnSelector;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
@@ -16,17 +17,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * For each region, the accepted levels that are or will be in force, and the setpoints that
  * batteries follow. A region's spans are disjoint, not empty and in order of time.
  */
 public final class Schedule {
-  private final Map<Integer, List<Level>> levelsByRegion = new TreeMap<>();
-  private final Map<Integer, Assignment> assignmentByRegion = new TreeMap<>();
+  private final RegionTable<List<Level>> levelsByRegion = new RegionTable<>();
+  private final RegionTable<Assignment> assignmentByRegion = new RegionTable<>();
   private final IssueOrder issueOrder;
 
   /** No level ends before this time. */
@@ -149,7 +149,7 @@ public final class Schedule {
 
   public Snapshot captureSnapshot() {
     return new Snapshot(
-        listAllLevels(), List.copyOf(assignmentByRegion.values()), issueOrder.captureSnapshot());
+        listAllLevels(), assignmentByRegion.listValues(), issueOrder.captureSnapshot());
   }
 
   public Schedule copyWithoutAssignments() {
@@ -194,7 +194,7 @@ public final class Schedule {
     }
     earliestEndMillis = Span.INFINITE_MILLIS;
     List<Level> removed = new ArrayList<>();
-    for (List<Level> levels : levelsByRegion.values()) {
+    for (List<Level> levels : levelsByRegion.listValues()) {
       List<Level> ended = levels.subList(0, findPosition(levels, timeMillis));
       removed.addAll(ended);
       ended.clear();
@@ -222,7 +222,7 @@ public final class Schedule {
   /** Returns whether a level has ended since the last entry without getting setpoints. */
   public boolean hasMissedLevel(long timeMillis) {
     return timeMillis >= earliestEndMillis
-        && levelsByRegion.values().stream()
+        && levelsByRegion.listValues().stream()
             .flatMap(levels -> levels.subList(0, findPosition(levels, timeMillis)).stream())
             .anyMatch(level -> !isAssigned(level));
   }
@@ -233,11 +233,11 @@ public final class Schedule {
 
   /** Returns the region's levels without copying. The first may have ended since the last entry. */
   public List<Level> getLevels(int regionIndex) {
-    return levelsByRegion.getOrDefault(regionIndex, List.of());
+    return Objects.requireNonNullElse(levelsByRegion.get(regionIndex), List.of());
   }
 
   public int countLevels() {
-    return levelsByRegion.values().stream().mapToInt(List::size).sum();
+    return levelsByRegion.listValues().stream().mapToInt(List::size).sum();
   }
 
   public Optional<Level> findLevelInForce(int regionIndex, long timeMillis) {
@@ -317,7 +317,7 @@ public final class Schedule {
   }
 
   private void cancelLevels(long instructionIndex, long timeMillis, List<Cut> cuts) {
-    for (List<Level> levels : levelsByRegion.values()) {
+    for (List<Level> levels : levelsByRegion.listValues()) {
       for (int i = 0; i < levels.size(); i++) {
         if (levels.get(i).instructionIndex() == instructionIndex) {
           Level level = levels.remove(i);
@@ -329,6 +329,6 @@ public final class Schedule {
   }
 
   private List<Level> listAllLevels() {
-    return levelsByRegion.values().stream().flatMap(List::stream).toList();
+    return levelsByRegion.listValues().stream().flatMap(List::stream).toList();
   }
 }

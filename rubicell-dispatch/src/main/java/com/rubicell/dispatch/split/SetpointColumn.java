@@ -22,6 +22,7 @@ final class SetpointColumn {
   private final long[] wattsByClass;
   private long totalWatts;
   private int lastChangedOffset;
+  private int spreadStride;
 
   /** Keeps as much of the signed {@code presentWatts} as {@code maxWattsByClass} allows. */
   SetpointColumn(Capacity capacity, int[] presentWatts, int[] maxWattsByClass) {
@@ -30,7 +31,7 @@ final class SetpointColumn {
     signedWatts = Arrays.copyOf(presentWatts, capacity.offsetCount());
     wattsByClass =
         limitSetpoints(signedWatts, directionSign, capacity.classByOffset(), maxWattsByClass);
-    totalWatts = Arrays.stream(wattsByClass).sum();
+    totalWatts = Proportions.sumValues(wattsByClass);
   }
 
   long getTotalWatts() {
@@ -215,7 +216,10 @@ final class SetpointColumn {
   private void moveSetpoints(
       long[] members, int[] targetByClass, int sign, long changeWatts, boolean movesAll) {
     int wordCount = Math.ceilDiv(signedWatts.length, Long.SIZE);
-    int stride = movesAll ? 1 : computeStride(wordCount);
+    if (spreadStride == 0 && !movesAll) {
+      spreadStride = computeStride(wordCount);
+    }
+    int stride = movesAll ? 1 : spreadStride;
     long missingWatts = changeWatts;
     for (long mask = movesAll ? -1 : 0x0101_0101_0101_0101L;
         missingWatts > 0;
@@ -228,7 +232,7 @@ final class SetpointColumn {
                 targetByClass,
                 sign,
                 missingWatts);
-        wordIndex = (wordIndex + stride) % wordCount;
+        wordIndex += wordIndex + stride < wordCount ? stride : stride - wordCount;
       }
     }
     totalWatts += sign * changeWatts;
@@ -254,7 +258,7 @@ final class SetpointColumn {
   }
 
   private static int computeStride(int wordCount) {
-    int stride = (int) (wordCount * 610L / 987);
+    int stride = Math.max(1, (int) (wordCount * 610L / 987));
     while (BigInteger.valueOf(stride).gcd(BigInteger.valueOf(wordCount)).intValue() != 1) {
       stride++;
     }

@@ -4,6 +4,7 @@ import com.rubicell.protocol.FormatException;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A self-contained column of 32-bit integers: a count, a transform and {@link PackedBlocks}.
@@ -91,6 +92,25 @@ public final class IntColumn {
     int[] codes = new int[reader.valueCount];
     reader.blocks.readValues(reader.input, codes, 0, codes.length);
     return new ColumnSelector(reader.dictionary, codes);
+  }
+
+  /**
+   * Returns whether the value at any of {@code indexes} is not 0. It reads no further than that.
+   */
+  public static boolean hasNonZeroValue(byte[] column, BitSet indexes) {
+    var reader = new Reader(column);
+    int[] block = new int[PackedBlocks.BLOCK_SIZE];
+    int index = indexes.nextSetBit(0);
+    for (int start = 0; index >= 0 && index < reader.valueCount; start += block.length) {
+      int count = Math.min(reader.valueCount - start, block.length);
+      reader.readValues(block, count);
+      for (; index >= 0 && index < start + count; index = indexes.nextSetBit(index + 1)) {
+        if (block[index - start] != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether a dictionary of that size is likely to make a column shorter. */

@@ -76,6 +76,10 @@ final class HostClocks {
     return offsets.values().stream().mapToLong(Long::longValue);
   }
 
+  int countNodes() {
+    return clocksByNode.size();
+  }
+
   /** Returns whether the clock of every running node is near {@code offsetMillis}. */
   boolean isUnanimous(long offsetMillis, long nowMillis) {
     return collectRunningOffsets(nowMillis).values().stream()

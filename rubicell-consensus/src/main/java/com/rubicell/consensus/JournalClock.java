@@ -350,7 +350,8 @@ final class JournalClock {
 
   /** Moves {@code offsetMillis} toward most running hosts, as far as any confirmed local time. */
   private long moveTowardHosts(long offsetMillis, long nowMillis) {
-    if (hostOffsetsUpdateMillis != nowMillis) {
+    // The listing takes time for each host, so a larger cluster repeats it less often.
+    if (Math.abs(nowMillis - hostOffsetsUpdateMillis) > hosts.countNodes() / 2) {
       hostOffsetsUpdateMillis = nowMillis;
       runningHostOffsetsMillis = hosts.listRunningHostOffsets(nowMillis);
     }

@@ -6,6 +6,7 @@ import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.dispatch.DispatchReplica;
+import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.node.storage.Replicas;
 import com.rubicell.transport.NodeContext;
@@ -55,7 +56,10 @@ public final class DispatchNode {
         .getEnvironment()
         .scheduleRepeating(
             RegionMetrics.INTERVAL_NANOS,
-            () -> regionMetrics.recordRegions(replica.describeRegions()));
+            () -> {
+              List<DispatchReply.RegionStatus> regions = replica.describeRegions();
+              context.getEnvironment().executeOnWorker(() -> regionMetrics.recordRegions(regions));
+            });
     registerGauge(context, "rubicell.dispatch.enrolled.batteries", replica::getBatteryCount);
     registerGauge(context, "rubicell.dispatch.last.seal.number", replica::getLastSealNumber);
     registerGauge(context, "rubicell.dispatch.seal.missing.shards", replica::countSilentShards);

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Submits instructions as an api node does, and a fleet query each second as a console does. */
@@ -27,13 +28,18 @@ final class BenchmarkOperator {
   private record Answer(long offsetMillis, String outcome, long ackMillis, long commitMillis) {}
 
   private final List<ScheduledInstruction> instructions;
+  private final Consumer<NodeId> leaderListener;
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
   private final CountDownLatch pendingAnswers;
   private final AtomicInteger leaderChangeCount = new AtomicInteger();
   private volatile NodeId leader;
 
-  BenchmarkOperator(NodeId firstLeader, List<ScheduledInstruction> instructions) {
+  BenchmarkOperator(
+      NodeId firstLeader,
+      List<ScheduledInstruction> instructions,
+      Consumer<NodeId> leaderListener) {
     leader = firstLeader;
+    this.leaderListener = leaderListener;
     this.instructions = instructions;
     pendingAnswers = new CountDownLatch(instructions.size());
   }
@@ -46,6 +52,7 @@ final class BenchmarkOperator {
         newLeader -> {
           leaderChangeCount.addAndGet(newLeader.equals(leader) ? 0 : 1);
           leader = newLeader;
+          leaderListener.accept(newLeader);
         });
     var client = new DispatchClient(environment, context.getSettings(), leaderTracker);
     environment.scheduleRepeating(

@@ -15,6 +15,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -111,6 +112,12 @@ public final class LeaderBenchmark implements Callable<Integer> {
 
   @Option(names = "--replica-option", description = "A JVM option, in which NODE is the replica.")
   private List<String> replicaOptions = new ArrayList<>();
+
+  @Option(
+      names = "--cpus",
+      arity = "2",
+      description = "Two lists for taskset: the leader's CPUs, and those of the other processes.")
+  private List<String> cpuLists = List.of();
 
   private final List<NodeId> pausedReplicas = new ArrayList<>();
 
@@ -210,7 +217,12 @@ public final class LeaderBenchmark implements Callable<Integer> {
     long startNanos =
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(startSecond * 1000 - System.currentTimeMillis());
-    var operator = new BenchmarkOperator(cluster.findLeader(JournalIds.DISPATCH), instructions);
+    var operator =
+        new BenchmarkOperator(
+            cluster.findLeader(JournalIds.DISPATCH),
+            instructions,
+            leader -> assignCpus(cluster, leader));
+    assignCpus(cluster, operator.getLeader());
     startNode(
         cluster,
         NodeId.of(NodeRole.API, 0),
@@ -247,6 +259,31 @@ public final class LeaderBenchmark implements Callable<Integer> {
     }
     System.out.println(
         "# unanswered=" + unansweredCount + " leader_changes=" + operator.getLeaderChangeCount());
+  }
+
+  /** Keeps the other processes off the leader's CPUs, as if it had its own host. */
+  private void assignCpus(LocalCluster cluster, NodeId leader) {
+    if (!cpuLists.isEmpty()) {
+      Thread.startVirtualThread(
+          () -> {
+            cluster
+                .getProcesses()
+                .forEach(
+                    (node, process) ->
+                        setAffinity(process, cpuLists.get(node.equals(leader) ? 0 : 1)));
+            setAffinity(ProcessHandle.current(), cpuLists.get(1));
+          });
+    }
+  }
+
+  private static void setAffinity(ProcessHandle process, String cpuList) {
+    try {
+      new ProcessBuilder("taskset", "-a", "-p", "-c", cpuList, Long.toString(process.pid()))
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void injectFaults(LocalCluster cluster, int second, NodeId leader, GatewayHosts gateways)

@@ -77,7 +77,7 @@ public final class DeliveryCluster {
     return awaitLeader().appendCommand(new TestReplica.Instruct(regionIndex, baseWatts, 3_600_000));
   }
 
-  void moveFirstBattery() {
+  public void moveFirstBattery() {
     moveIndex = awaitLeader().appendCommand(new TestReplica.Move(0));
   }
 

@@ -10,12 +10,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ public final class AcknowledgementBarrier {
 
     /** While this replica leads, every grant of the gateway has expired by this time. */
     private long lastGrantExpiryNanos;
+
+    /** The waiters that this gateway had not cleared. No other's report can release them. */
+    private List<Waiter> blockedWaiters = new ArrayList<>();
   }
 
   private static final class Waiter {
@@ -49,8 +54,8 @@ public final class AcknowledgementBarrier {
     private final LongConsumer onPassed;
     private @Nullable Cancellable timeout;
 
-    /** The first gateway that had not cleared the entry. No other's report can release it. */
-    private @Nullable Gateway blockingGateway;
+    /** A check starts here in {@link #gateways}, at the one that blocked the previous check. */
+    private int gatewayIndex;
 
     private Waiter(long entryIndex, BitSet regions, long startNanos, LongConsumer onPassed) {
       this.entryIndex = entryIndex;
@@ -63,9 +68,11 @@ public final class AcknowledgementBarrier {
   private final Environment environment;
   private final FeedState state;
   private final long grantExpiryNanos;
-  private final NavigableMap<GatewayKey, Gateway> gateways = new TreeMap<>();
+  private final Map<GatewayKey, Gateway> gatewayByKey = new LinkedHashMap<>();
+  private final List<Gateway> gateways = new ArrayList<>();
   private final ArrayDeque<CommitTime> commitTimes = new ArrayDeque<>();
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private List<GatewayKey> registeredKeys = List.of();
 
   /** Every grant that predates the commit of this entry has expired. */
   private long expiredIndex;
@@ -102,7 +109,8 @@ public final class AcknowledgementBarrier {
   }
 
   public void registerGateway(GatewayKey key) {
-    gateways.computeIfAbsent(key, _ -> new Gateway()).isRegistered = true;
+    gatewayByKey.computeIfAbsent(key, _ -> new Gateway()).isRegistered = true;
+    updateGatewayLists();
     recordGrantRequest(key);
   }
 
@@ -112,7 +120,7 @@ public final class AcknowledgementBarrier {
    */
   void startLeading() {
     leaderTerm = state.getAppliedTerm();
-    gateways.keySet().forEach(this::recordGrantRequest);
+    gatewayByKey.keySet().forEach(this::recordGrantRequest);
   }
 
   void stopLeading() {
@@ -121,7 +129,7 @@ public final class AcknowledgementBarrier {
 
   /** Must precede the grant. */
   void recordGrantRequest(GatewayKey key) {
-    Gateway gateway = gateways.get(key);
+    Gateway gateway = gatewayByKey.get(key);
     if (gateway != null) {
       gateway.lastGrantExpiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
     }
@@ -129,38 +137,52 @@ public final class AcknowledgementBarrier {
 
   /** Stops waiting for a gateway once its last grant has expired. */
   public void deregisterGateway(GatewayKey key) {
-    Gateway gateway = gateways.get(key);
+    Gateway gateway = gatewayByKey.get(key);
     if (gateway != null) {
       gateway.isRegistered = false;
+      updateGatewayLists();
       gateway.expiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
       environment.schedule(grantExpiryNanos, this::removeExpiredGateways);
     }
   }
 
-  boolean isRegistered(GatewayKey key) {
-    Gateway gateway = gateways.get(key);
-    return gateway != null && gateway.isRegistered;
+  List<GatewayKey> getRegisteredGateways() {
+    return registeredKeys;
   }
 
-  List<GatewayKey> getRegisteredGateways() {
-    return gateways.keySet().stream().filter(this::isRegistered).toList();
+  private void updateGatewayLists() {
+    gateways.clear();
+    List<GatewayKey> keys = new ArrayList<>();
+    gatewayByKey.forEach(
+        (key, gateway) -> {
+          gateways.add(gateway);
+          if (gateway.isRegistered) {
+            keys.add(key);
+          }
+        });
+    keys.sort(null);
+    registeredKeys = List.copyOf(keys);
   }
 
   public void restoreSnapshot(DeliverySnapshot snapshot) {
-    gateways.clear();
-    waiters.forEach(waiter -> waiter.blockingGateway = null);
+    gatewayByKey.clear();
+    updateGatewayLists();
     snapshot.gateways().forEach(this::registerGateway);
     unknownGatewayExpiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
     recordCommit(snapshot.appliedIndex());
+    checkAllWaiters();
   }
 
   void handleReport(NodeId source, BarrierReport report) {
-    Gateway gateway = gateways.get(new GatewayKey(source.index(), report.incarnation()));
+    Gateway gateway = gatewayByKey.get(new GatewayKey(source.index(), report.incarnation()));
     if (gateway != null
         && (gateway.report == null || report.sequence() > gateway.report.sequence())) {
       gateway.report = report;
-      releaseClearedWaiters(
-          waiter -> waiter.blockingGateway == null || waiter.blockingGateway == gateway);
+      List<Waiter> blockedWaiters = gateway.blockedWaiters;
+      if (!blockedWaiters.isEmpty()) {
+        gateway.blockedWaiters = new ArrayList<>();
+        releaseClearedWaiters(blockedWaiters);
+      }
     }
   }
 
@@ -196,23 +218,29 @@ public final class AcknowledgementBarrier {
     throw new IllegalStateException("entryIndex " + entryIndex + " is not committed");
   }
 
+  /** If the waiter is not cleared, arranges its next check. */
   private boolean isCleared(Waiter waiter) {
     long nowNanos = environment.getMonotonicNanos();
     boolean isLeader = leaderTerm != 0 && leaderTerm == state.getAppliedTerm();
-    for (Gateway gateway : gateways.values()) {
+    for (int i = 0; i < gateways.size(); i++, waiter.gatewayIndex++) {
+      waiter.gatewayIndex = waiter.gatewayIndex < gateways.size() ? waiter.gatewayIndex : 0;
+      Gateway gateway = gateways.get(waiter.gatewayIndex);
       if ((isLeader && nowNanos - gateway.lastGrantExpiryNanos >= 0)
           || (gateway.report != null
               && gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state))) {
         continue;
       }
-      waiter.blockingGateway = gateway;
+      gateway.blockedWaiters.add(waiter);
       if (isLeader) {
         scheduleCheck(gateway.lastGrantExpiryNanos, nowNanos);
       }
       return false;
     }
-    waiter.blockingGateway = null;
-    return nowNanos - unknownGatewayExpiryNanos >= 0;
+    if (nowNanos - unknownGatewayExpiryNanos < 0) {
+      scheduleCheck(unknownGatewayExpiryNanos, nowNanos);
+      return false;
+    }
+    return true;
   }
 
   /** Checks every waiter again at {@code dueNanos}, unless an earlier check is scheduled. */
@@ -229,25 +257,30 @@ public final class AcknowledgementBarrier {
             dueNanos - nowNanos,
             () -> {
               grantExpiryTimer = null;
-              releaseClearedWaiters(_ -> true);
+              checkAllWaiters();
             });
   }
 
   private void removeExpiredGateways() {
     long nowNanos = environment.getMonotonicNanos();
-    gateways
+    if (gatewayByKey
         .values()
-        .removeIf(gateway -> !gateway.isRegistered && nowNanos - gateway.expiryNanos >= 0);
-    releaseClearedWaiters(_ -> true);
+        .removeIf(gateway -> !gateway.isRegistered && nowNanos - gateway.expiryNanos >= 0)) {
+      updateGatewayLists();
+      checkAllWaiters();
+    }
   }
 
-  private void releaseClearedWaiters(Predicate<Waiter> isAffected) {
-    if (!waiters.isEmpty()) {
-      waiters.stream()
-          .filter(isAffected.and(this::isCleared))
-          .toList()
-          .forEach(this::releaseWaiter);
-    }
+  private void checkAllWaiters() {
+    gateways.forEach(gateway -> gateway.blockedWaiters.clear());
+    releaseClearedWaiters(new ArrayList<>(waiters));
+  }
+
+  /** Releases them in the order of their entries. */
+  private void releaseClearedWaiters(List<Waiter> candidates) {
+    candidates.removeIf(waiter -> !waiters.contains(waiter) || !isCleared(waiter));
+    candidates.sort(Comparator.comparingLong(waiter -> waiter.entryIndex));
+    candidates.forEach(this::releaseWaiter);
   }
 
   private void releaseWaiter(Waiter waiter) {

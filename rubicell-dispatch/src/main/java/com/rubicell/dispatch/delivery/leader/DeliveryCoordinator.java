@@ -57,7 +57,7 @@ public final class DeliveryCoordinator {
     this.host = host;
     this.ledger = new DeliveryLedger(host);
     this.barrier = new AcknowledgementBarrier(environment, settings, feedState);
-    this.lookups = new BatteryLookupServer(environment, host, feedState);
+    this.lookups = new BatteryLookupServer(environment, settings, journal, host, feedState);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
     environment.registerHandler(BarrierReport.class, sources, barrier::handleReport);
     environment.registerHandler(GrantRequest.class, sources, this::handleGrantRequest);
@@ -72,6 +72,7 @@ public final class DeliveryCoordinator {
   }
 
   public void endEntry() {
+    lookups.scheduleAnswer();
     if (leader != null) {
       leader.handleEntryApplied();
     }

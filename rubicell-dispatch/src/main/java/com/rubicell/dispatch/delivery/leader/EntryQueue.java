@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * instruction by more than one part.
  */
 final class EntryQueue {
-  private static final int PART_BYTES = 64 << 10;
+  private static final int PART_BYTES = 16 << 10;
 
   private record EncodedEntry(int type, long period, byte[] payload) {}
 

@@ -33,10 +33,10 @@ final class ReportAggregator {
   }
 
   void removeGateway(GatewayKey key) {
+    telemetry.removeGateway(getGateway(key));
     gatewayByKey.remove(key);
     updateGatewayList();
     availability.invalidateAllRegions();
-    telemetry.invalidateAllRegions();
   }
 
   void setStatus(GatewayKey key, Service service, boolean hasRecentSummaries) {
@@ -45,7 +45,7 @@ final class ReportAggregator {
       gateway.service = service;
       availability.invalidateAllRegions();
     }
-    setRecentSummaries(gateway, hasRecentSummaries);
+    telemetry.setRecentSummaries(gateway, hasRecentSummaries);
   }
 
   /** A moved battery keeps its availability, although no roster of its new region may list it. */
@@ -67,7 +67,7 @@ final class ReportAggregator {
     ReportedGateway gateway = getGateway(key);
     gateway.hasReported = true;
     gateway.reportedIndex = report.appliedIndex();
-    setRecentSummaries(gateway, true);
+    telemetry.setRecentSummaries(gateway, true);
     for (OffsetValues.Delta delta : report.rosters()) {
       availability.applyDelta(delta, gateway);
     }
@@ -76,26 +76,15 @@ final class ReportAggregator {
       ReportedGateway.Region region = gateway.getRegion(delta.regionIndex());
       region.limits = region.limits.applyDelta(delta);
     }
-    for (OffsetValues.Delta delta : report.steadyOffsets()) {
-      ReportedGateway.Region region = gateway.getRegion(delta.regionIndex());
-      region.steadyOffsets = region.steadyOffsets.applyDelta(delta);
-      telemetry.invalidateRegion(delta.regionIndex());
-    }
-    for (GatewayReport.RegionSummary summary : report.summaries()) {
-      gateway.getRegion(summary.regionIndex()).summary = summary;
-      telemetry.invalidateRegion(summary.regionIndex());
-    }
+    report.steadyOffsets().forEach(delta -> telemetry.applySteadyOffsets(gateway, delta));
+    report.summaries().forEach(summary -> telemetry.replaceSummary(gateway, summary));
     report.results().forEach(deliveries::addResult);
     for (GatewayReport.RegionProgress progress : report.progress()) {
-      if (progress.missedIndex() != gateway.getRegion(progress.regionIndex()).missedIndex) {
-        telemetry.invalidateRegion(progress.regionIndex());
-      }
+      telemetry.recordMissedIndex(progress.regionIndex(), progress.missedIndex());
       gateway.applyProgress(progress);
     }
     return new GatewayRosters(
-        gateway.getRosters(),
-        gateway.getBatteryCount(),
-        report.rosters().stream().anyMatch(delta -> delta.removedOffsets().length > 0));
+        gateway.getRosters(), gateway.getBatteryCount(), gateway.hasShrunkRosters());
   }
 
   void recordRostersInUse(GatewayKey key, long appliedIndex) {
@@ -103,8 +92,8 @@ final class ReportAggregator {
   }
 
   /** Returns the totals of some of the regions whose summaries have changed. */
-  List<TelemetryMerger.RegionTotals> mergeTelemetry(int regionCount) {
-    return telemetry.mergeChangedRegions(gateways, regionCount);
+  List<TelemetryMerger.RegionTotals> mergeTelemetry() {
+    return telemetry.publishChangedRegions(gateways.size());
   }
 
   /**
@@ -141,13 +130,6 @@ final class ReportAggregator {
       entries.addAll(limits.createEntries(gateways, journaled, journalTimeMillis));
     }
     return entries;
-  }
-
-  private void setRecentSummaries(ReportedGateway gateway, boolean hasRecentSummaries) {
-    if (hasRecentSummaries != gateway.hasRecentSummaries) {
-      gateway.hasRecentSummaries = hasRecentSummaries;
-      telemetry.invalidateAllRegions();
-    }
   }
 
   private void updateGatewayList() {

@@ -20,7 +20,6 @@ final class ReportedGateway {
     OffsetValues limits = OffsetValues.EMPTY;
     OffsetValues steadyOffsets = OffsetValues.EMPTY;
     @Nullable RegionSummary summary;
-    long missedIndex;
     private long openIndex = RegionProgress.NO_OPEN_INDEX;
 
     /** Batteries that have left the roster, and got setpoints up to {@link #lastFormerIndex}. */
@@ -96,6 +95,11 @@ final class ReportedGateway {
     rosters = newRosters;
   }
 
+  /** Returns whether {@link #recordRostersInUse} is due. */
+  boolean hasShrunkRosters() {
+    return !shrunkRegionIndexes.isEmpty();
+  }
+
   /** Records that entries after {@code appliedIndex} are sent by the present rosters. */
   void recordRostersInUse(long appliedIndex) {
     shrunkRegionIndexes.forEach(index -> regions.get(index).lastFormerIndex = appliedIndex);
@@ -105,7 +109,6 @@ final class ReportedGateway {
   void applyProgress(RegionProgress progress) {
     Region region = getRegion(progress.regionIndex());
     region.openIndex = progress.openIndex();
-    region.missedIndex = progress.missedIndex();
     if (hasFinalResult(new DeliveryKey(progress.regionIndex(), region.lastFormerIndex))) {
       region.formerOffsets = null;
     }

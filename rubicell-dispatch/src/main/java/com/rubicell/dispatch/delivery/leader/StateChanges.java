@@ -10,7 +10,7 @@ import java.util.function.Function;
 /** Groups changes of batteries' availability or power limits into entries of bounded size. */
 final class StateChanges {
   /** Every replica applies an entry in one task of its node thread. */
-  static final int MAX_CHANGES_PER_ENTRY = 20_000;
+  static final int MAX_CHANGES_PER_ENTRY = 5_000;
 
   private final List<List<RegionAvailability>> groups = new ArrayList<>();
   private final IntArrayList offsets = new IntArrayList();

@@ -3,16 +3,23 @@ package com.rubicell.dispatch.delivery.leader;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RecentBattery;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
+import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Sums the gateways' recent summaries, and counts a battery that two of them cover once. */
+/**
+ * Keeps running sums of the gateways' recent summaries, and counts a battery that two of them cover
+ * once.
+ */
 final class TelemetryMerger {
   /**
-   * Bounds the summaries that are read while every gateway reports once. Few gateways are merged
-   * after each report, and 168 gateways in 330 regions three times a second.
+   * Bounds the regions times gateways that are published while every gateway reports once. Few
+   * gateways are published after each report, and 168 gateways in 330 regions 3 times a second.
    */
   private static final int MAX_SUMMARIES_PER_ROUND = 20_000;
 
@@ -29,102 +36,156 @@ final class TelemetryMerger {
     }
   }
 
-  private final BitSet mergedRegions = new BitSet();
+  private static final class RegionSums {
+    private final Map<GatewayKey, List<RecentBattery>> recentByGateway = new LinkedHashMap<>();
+    private RegionOutput output = RegionOutput.ZERO;
+    private long meteredWatts;
+    private int batteryCount;
+    private long belowWattHours;
+    private long aboveWattHours;
+    private long missedIndex;
+
+    /** For each offset, the number of gateways at which the battery is steady. */
+    private short[] steadyCounts = {};
+
+    void addOutput(GatewayKey key, RegionSummary summary, int sign) {
+      output = output.add(summary.output(), sign);
+      meteredWatts += sign * summary.meteredWatts();
+      batteryCount += sign * summary.reportingBatteryCount();
+      if (!summary.recentBatteries().isEmpty()) {
+        recentByGateway.compute(key, (_, _) -> sign > 0 ? summary.recentBatteries() : null);
+      }
+    }
+
+    void addOverrun(RegionSummary summary, int sign) {
+      belowWattHours += sign * summary.belowReserveWattHours();
+      aboveWattHours += sign * summary.aboveCapacityWattHours();
+    }
+
+    void addSteadyOffsets(int[] offsets, int sign) {
+      if (offsets.length > 0 && offsets[offsets.length - 1] >= steadyCounts.length) {
+        steadyCounts = Arrays.copyOf(steadyCounts, offsets[offsets.length - 1] * 9 / 8 + 1);
+      }
+      for (int offset : offsets) {
+        steadyCounts[offset] += (short) sign;
+      }
+    }
+  }
+
+  private final List<RegionSums> regions = new ArrayList<>();
+  private final BitSet changedRegions = new BitSet();
   private int nextRegionIndex;
   private int summaryCredit;
 
-  void invalidateRegion(int regionIndex) {
-    mergedRegions.clear(regionIndex);
+  /** The summaries of {@code gateway} must be recent. */
+  void replaceSummary(ReportedGateway gateway, RegionSummary summary) {
+    RegionSums sums = changeRegion(summary.regionIndex());
+    ReportedGateway.Region region = gateway.getRegion(summary.regionIndex());
+    if (region.summary != null) {
+      sums.addOutput(gateway.key, region.summary, -1);
+      sums.addOverrun(region.summary, -1);
+    }
+    region.summary = summary;
+    sums.addOutput(gateway.key, summary, 1);
+    sums.addOverrun(summary, 1);
   }
 
-  void invalidateAllRegions() {
-    mergedRegions.clear();
+  /** The summaries of {@code gateway} must be recent. */
+  void applySteadyOffsets(ReportedGateway gateway, OffsetValues.Delta delta) {
+    RegionSums sums = changeRegion(delta.regionIndex());
+    sums.addSteadyOffsets(delta.removedOffsets(), -1);
+    sums.addSteadyOffsets(delta.addedOrChanged().offsets(), 1);
+    ReportedGateway.Region region = gateway.getRegion(delta.regionIndex());
+    region.steadyOffsets = region.steadyOffsets.applyDelta(delta);
+  }
+
+  void recordMissedIndex(int regionIndex, long missedIndex) {
+    if (missedIndex > getRegion(regionIndex).missedIndex) {
+      changeRegion(regionIndex).missedIndex = missedIndex;
+    }
+  }
+
+  void setRecentSummaries(ReportedGateway gateway, boolean hasRecentSummaries) {
+    if (hasRecentSummaries == gateway.hasRecentSummaries) {
+      return;
+    }
+    gateway.hasRecentSummaries = hasRecentSummaries;
+    int sign = hasRecentSummaries ? 1 : -1;
+    for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+      ReportedGateway.Region region = gateway.getRegion(regionIndex);
+      changeRegion(regionIndex).addSteadyOffsets(region.steadyOffsets.offsets(), sign);
+      if (region.summary != null) {
+        regions.get(regionIndex).addOutput(gateway.key, region.summary, sign);
+      }
+    }
+  }
+
+  void removeGateway(ReportedGateway gateway) {
+    setRecentSummaries(gateway, false);
+    for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+      RegionSummary summary = gateway.getRegion(regionIndex).summary;
+      if (summary != null) {
+        changeRegion(regionIndex).addOverrun(summary, -1);
+      }
+    }
   }
 
   /** Call it after each report and in each tick. Further regions wait for the next call. */
-  List<RegionTotals> mergeChangedRegions(List<ReportedGateway> gateways, int regionCount) {
+  List<RegionTotals> publishChangedRegions(int gatewayCount) {
     List<RegionTotals> totals = new ArrayList<>();
-    summaryCredit = Math.min(summaryCredit, 0) + MAX_SUMMARIES_PER_ROUND / (gateways.size() + 1);
-    for (int i = 0; i < regionCount && summaryCredit > 0; i++) {
-      int regionIndex = nextRegionIndex;
-      nextRegionIndex = (regionIndex + 1) % regionCount;
-      if (!mergedRegions.get(regionIndex)) {
-        mergedRegions.set(regionIndex);
-        summaryCredit -= gateways.size();
-        totals.add(mergeRegion(regionIndex, gateways));
-      }
+    summaryCredit = Math.min(summaryCredit, 0) + MAX_SUMMARIES_PER_ROUND / (gatewayCount + 1);
+    for (; summaryCredit > 0 && !changedRegions.isEmpty(); summaryCredit -= gatewayCount) {
+      int regionIndex = changedRegions.nextSetBit(nextRegionIndex);
+      regionIndex = regionIndex < 0 ? changedRegions.nextSetBit(0) : regionIndex;
+      nextRegionIndex = regionIndex + 1;
+      changedRegions.clear(regionIndex);
+      totals.add(createTotals(regionIndex, regions.get(regionIndex)));
     }
     return totals;
   }
 
-  private static RegionTotals mergeRegion(int regionIndex, List<ReportedGateway> gateways) {
-    long meteredWatts = 0;
-    int batteryCount = 0;
-    RegionOutput output = RegionOutput.ZERO;
-    long belowWattHours = 0;
-    long aboveWattHours = 0;
-    long missedIndex = 0;
-    List<int[]> steadyOffsets = new ArrayList<>();
-    List<RecentBattery> recentBatteries = new ArrayList<>();
-    for (ReportedGateway gateway : gateways) {
-      ReportedGateway.Region region = gateway.getRegion(regionIndex);
-      missedIndex = Math.max(missedIndex, region.missedIndex);
-      RegionSummary summary = region.summary;
-      if (summary == null) {
-        continue;
-      }
-      belowWattHours += summary.belowReserveWattHours();
-      aboveWattHours += summary.aboveCapacityWattHours();
-      if (gateway.hasRecentSummaries) {
-        meteredWatts += summary.meteredWatts();
-        batteryCount += summary.reportingBatteryCount();
-        output = output.add(summary.output());
-        steadyOffsets.add(region.steadyOffsets.offsets());
-        recentBatteries.addAll(summary.recentBatteries());
-      }
-    }
-    long duplicateWatts = 0;
-    for (RecentBattery duplicate : findDuplicates(recentBatteries, steadyOffsets)) {
-      duplicateWatts += duplicate.deliveredWatts();
-      if (duplicate.meteredWatts() != RecentBattery.NO_READING) {
-        meteredWatts -= duplicate.meteredWatts();
-        batteryCount--;
-      }
-    }
-    // The trim uses only ratios of the output's other sums.
-    var telemetry =
-        new RegionTelemetry(
-            regionIndex,
-            meteredWatts,
-            batteryCount,
-            output.add(RegionOutput.ofDelivered(-duplicateWatts)));
-    return new RegionTotals(
-        telemetry, new ChargeOverrun(belowWattHours, aboveWattHours), missedIndex);
-  }
-
   /** A battery counts where it is steady, or else where its status is not overdue. */
-  private static List<RecentBattery> findDuplicates(
-      List<RecentBattery> recentBatteries, List<int[]> steadyOffsets) {
-    if (recentBatteries.isEmpty()) {
-      return List.of();
-    }
+  private static RegionTotals createTotals(int regionIndex, RegionSums sums) {
+    long meteredWatts = sums.meteredWatts;
+    int batteryCount = sums.batteryCount;
+    long duplicateWatts = 0;
     var countedOffsets = new BitSet();
-    for (int[] offsets : steadyOffsets) {
-      for (int offset : offsets) {
-        countedOffsets.set(offset);
-      }
-    }
-    List<RecentBattery> duplicates = new ArrayList<>();
     for (boolean isOverdue : new boolean[] {false, true}) {
-      for (RecentBattery battery : recentBatteries) {
-        if (battery.isOverdue() == isOverdue) {
-          if (countedOffsets.get(battery.offset())) {
-            duplicates.add(battery);
+      for (List<RecentBattery> batteries : sums.recentByGateway.values()) {
+        for (RecentBattery battery : batteries) {
+          int offset = battery.offset();
+          if (battery.isOverdue() != isOverdue) {
+            continue;
           }
-          countedOffsets.set(battery.offset());
+          if (countedOffsets.get(offset)
+              || (offset < sums.steadyCounts.length && sums.steadyCounts[offset] > 0)) {
+            duplicateWatts += battery.deliveredWatts();
+            if (battery.meteredWatts() != RecentBattery.NO_READING) {
+              meteredWatts -= battery.meteredWatts();
+              batteryCount--;
+            }
+          }
+          countedOffsets.set(offset);
         }
       }
     }
-    return duplicates;
+    // The trim uses only ratios of the output's other sums.
+    RegionOutput output = sums.output.add(RegionOutput.ofDelivered(duplicateWatts), -1);
+    return new RegionTotals(
+        new RegionTelemetry(regionIndex, meteredWatts, batteryCount, output),
+        new ChargeOverrun(sums.belowWattHours, sums.aboveWattHours),
+        sums.missedIndex);
+  }
+
+  private RegionSums changeRegion(int regionIndex) {
+    changedRegions.set(regionIndex);
+    return getRegion(regionIndex);
+  }
+
+  private RegionSums getRegion(int regionIndex) {
+    while (regions.size() <= regionIndex) {
+      regions.add(new RegionSums());
+    }
+    return regions.get(regionIndex);
   }
 }

@@ -114,7 +114,7 @@ public record RegionOutput(
     return add(other, -1);
   }
 
-  private RegionOutput add(RegionOutput other, int sign) {
+  public RegionOutput add(RegionOutput other, int sign) {
     return new RegionOutput(
         deliveredWatts + sign * other.deliveredWatts,
         uninstructedWatts + sign * other.uninstructedWatts,

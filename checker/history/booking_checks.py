@@ -393,8 +393,8 @@ def check_resplits(history: History, journal: Journal, report: Report) -> None:
                 error_w = abs(level_w - interpolate_power(original.get_level_profile(), time_ms - original.start_ms))
                 if error_w <= 2:
                     expected = sorted([*expected, (time_ms, level_w)], key=lambda point: point[0])
-        if actual[0][0] == split.time_ms:  # A point at the header's time makes the earlier ones redundant.
-            expected = [point for point in expected if point[0] >= split.time_ms]
+        if actual[0][0] <= split.time_ms:  # A further point up to the header's time makes the earlier ones redundant.
+            expected = [point for point in expected if point[0] >= actual[0][0]]
         is_held = actual[:-1] in (expected, expected[:-1]) and actual[-1][1] == expected[-1][1]
         is_held = is_held and 0 < actual[-1][0] - expected[-1][0] <= MAX_HOLD_MS
         require(actual == expected or is_held, "DL9_LEVEL_CHANGED", index, region_id, actual, expected)

@@ -339,6 +339,7 @@ CHECKS = [
     delivery_checks.check_unsent,
     delivery_checks.check_supersession,
     delivery_checks.check_convergence,
+    delivery_checks.check_holds,
     delivery_checks.check_fleet_changes,
     delivery_checks.check_session_drops,
     delivery_checks.check_power_limits,

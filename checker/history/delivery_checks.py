@@ -4,7 +4,7 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import accumulate, pairwise, zip_longest
+from itertools import accumulate, pairwise, product, zip_longest
 
 from .availability import compute_connected_ratings, find_spans
 from .fleet import UNREQUESTED_CONTINUATION
@@ -74,7 +74,7 @@ def check_splits(history: History, journal: Journal, report: Report) -> None:
             require(abs(trim_w) <= max_trim_w, "DL13_TRIM_RANGE", index, region_id, trim_w, max_trim_w)
         for offset, battery_id in enumerate(journal.region_batteries[region_id][: split.offset_count]):
             peak_w = max(abs(power_w) for _, power_w in split.get_battery_profile(offset))
-            if not peak_w:
+            if not split.is_held(offset):
                 continue
             registration = journal.registry[battery_id]
             placement = registration.get_placement(index)
@@ -163,7 +163,7 @@ def check_idle_and_continued(history: History, journal: Journal, report: Report)
         for offset in iterate_bits(record.idle_bits):
             report.counts["recorded_idle"] += 1
             battery_id, profile = batteries[offset], split.get_battery_profile(offset)
-            require(not any(power_w for _, power_w in profile), "P1_WRONG_IDLE", battery_id, record, profile)
+            require(not split.is_held(offset), "P1_WRONG_IDLE", battery_id, record, profile)
             # A gateway learns of another gateway's setpoint from a reading, so it may take 3 s to see it.
             running = get_followed(followed[battery_id], split.time_ms / 1000)
             placement = journal.registry[battery_id].get_placement(index)
@@ -365,45 +365,63 @@ def find_stable_intervals(history: History) -> list[tuple[float, float]]:
     return [(start, end) for start, end in zip(starts, ends) if start < end]
 
 
+def iterate_stable_seconds(history: History) -> Iterator[tuple[str, int]]:
+    """Yields each (battery_id, second) without a fault at which the battery had been attached for CONVERGENCE_S."""
+    intervals, reboots = find_stable_intervals(history), defaultdict(list)
+    for battery_id, stopped_at, booted_at in history.reboots:
+        reboots[battery_id].append((stopped_at, booted_at + CONVERGENCE_S))
+    for attachment, (start, end) in product(history.attachments, intervals):
+        battery_id, first_s = attachment.battery_id, int(max(start, attachment.started_at + CONVERGENCE_S)) + 1
+        if history.enrolments[battery_id].link_class != "slow":
+            for second in range(first_s, int(min(end, attachment.ended_at))):
+                if not any(stopped_at < second < ready_at for stopped_at, ready_at in reboots[battery_id]):
+                    yield battery_id, second
+
+
+def check_holds(history: History, journal: Journal, report: Report) -> None:
+    """A battery that is held at 0 W follows a setpoint, and a released one stops following within a lease."""
+    followed, timeline = group_followed(history), SplitTimeline(journal)
+    mismatches: dict[tuple[str, str, int], set[int]] = defaultdict(set)
+    for battery_id, second in iterate_stable_seconds(history):
+        setpoint = get_followed(followed[battery_id], second)
+        present = timeline.get_assignment(battery_id, 1000 * second)
+        if present.power_w or present.is_held == bool(setpoint):
+            report.counts["seconds_held_at_0_w"] += present.is_held and not present.power_w
+            continue
+        duration_s = CONVERGENCE_S + HOLD_TIMEOUT_S * (not present.is_held)
+        recent = (timeline.get_assignment(battery_id, 1000 * (second - age_s)) for age_s in range(-1, duration_s + 1))
+        is_new = setpoint and setpoint.received_at > second - HOLD_TIMEOUT_S - 1
+        if not is_new and all(item.is_held == present.is_held for item in recent):
+            code = "DL_NOT_HELD" if present.is_held else "DL_NOT_RELEASED"
+            mismatches[code, battery_id, present.instruction_index].add(second)
+    for (code, battery_id, instruction_index), seconds in mismatches.items():
+        evidence = (history.enrolments[battery_id], f"{instruction_index=}", sorted(seconds))
+        report.require_condition(len(seconds) < 3, code, *evidence)
+
+
 def check_convergence(history: History, journal: Journal, report: Report) -> None:
     """JN13, DL5, DL8, FL4, FL6: without a fault, a connected battery has its journaled power and instruction."""
     followed, timeline = group_followed(history), SplitTimeline(journal)
-    intervals, reboots = find_stable_intervals(history), defaultdict(list)
-    for battery_id, stopped_at, booted_at in history.reboots:
-        reboots[battery_id].append((stopped_at, booted_at))
     mismatches: dict[tuple[str, int], list[tuple[int, str]]] = defaultdict(list)
-    for attachment in history.attachments:
-        battery_id = attachment.battery_id
-        if history.enrolments[battery_id].link_class == "slow":
+    for battery_id, second in iterate_stable_seconds(history):
+        recent = [timeline.get_assignment(battery_id, 1000 * (second - age_s)) for age_s in range(CONVERGENCE_S + 1)]
+        expected = recent[0]
+        states = {(item.power_w, item.instruction_index if item.power_w else 0) for item in recent}
+        setpoint = get_followed(followed[battery_id], second)
+        if len(states) > 1 or (
+            not expected.power_w and setpoint and setpoint.setpoint_index >= recent[-1].setpoint_index
+        ):
             continue
-        for start, end in intervals:
-            for second in range(
-                int(max(start, attachment.started_at + CONVERGENCE_S)) + 1, int(min(end, attachment.ended_at))
-            ):
-                if any(
-                    stopped_at < second < booted_at + CONVERGENCE_S for stopped_at, booted_at in reboots[battery_id]
-                ):
-                    continue
-                recent = [
-                    timeline.get_assignment(battery_id, 1000 * (second - age_s)) for age_s in range(CONVERGENCE_S + 1)
-                ]
-                expected = recent[0]
-                states = {(item.power_w, item.instruction_index if item.power_w else 0) for item in recent}
-                setpoint = get_followed(followed[battery_id], second)
-                if len(states) > 1 or (
-                    not expected.power_w and setpoint and setpoint.setpoint_index >= recent[-1].setpoint_index
-                ):
-                    continue
-                next_assignment = timeline.get_assignment(battery_id, 1000 * second + 1000)
-                offset_ms = int(1000 * (second - setpoint.starts_at)) if setpoint else 0
-                power_w = float(interpolate_power(setpoint.profile, offset_ms)) if setpoint else 0
-                is_following = (power_w, setpoint.instruction_index if setpoint and power_w else 0) in states
-                # A battery's clock is offset by its link's delay, so a change in the next second is not compared.
-                is_following = is_following or next_assignment.power_w != expected.power_w
-                is_following = is_following or bool(setpoint and setpoint.setpoint_index > expected.setpoint_index)
-                report.evaluations["DL_NOT_FOLLOWING"] += 1
-                if not is_following:
-                    mismatches[battery_id, expected.instruction_index].append((second, f"{expected} {setpoint}"))
+        next_assignment = timeline.get_assignment(battery_id, 1000 * second + 1000)
+        offset_ms = int(1000 * (second - setpoint.starts_at)) if setpoint else 0
+        power_w = float(interpolate_power(setpoint.profile, offset_ms)) if setpoint else 0
+        is_following = (power_w, setpoint.instruction_index if setpoint and power_w else 0) in states
+        # A battery's clock is offset by its link's delay, so a change in the next second is not compared.
+        is_following = is_following or next_assignment.power_w != expected.power_w
+        is_following = is_following or bool(setpoint and setpoint.setpoint_index > expected.setpoint_index)
+        report.evaluations["DL_NOT_FOLLOWING"] += 1
+        if not is_following:
+            mismatches[battery_id, expected.instruction_index].append((second, f"{expected} {setpoint}"))
     for (battery_id, _), items in mismatches.items():
         seconds = sorted({second for second, _ in items})
         # One or two seconds can be a lease that ended during a delay spike, and is sent again.

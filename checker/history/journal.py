@@ -96,6 +96,10 @@ class Split:
         powers_w = [column[offset] if offset < len(column) else 0 for column in self.setpoints_w]
         return tuple(zip(self.offsets_ms, powers_w))
 
+    def is_held(self, offset: int) -> bool:
+        """Returns whether the battery at offset follows this split, and is not released by it."""
+        return bool(self.held_bits >> offset & 1) or any(power_w for _, power_w in self.get_battery_profile(offset))
+
     def get_level_profile(self) -> Profile:
         return tuple(zip(self.offsets_ms, self.levels_w))
 

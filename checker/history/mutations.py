@@ -1,5 +1,6 @@
 """Self-test: each mutation of a recorded history must add a violation with the expected code."""
 
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
@@ -210,6 +211,12 @@ def generate_delivery_mutations(history: History, journal: Journal) -> Iterator[
     yield "IN22_FALSE_UNSENT", delivery_checks.check_unsent, replace(history, events=[event])
     yield "P2_OLDER_RESUMED", delivery_checks.check_supersession, replace(history, setpoints=history.setpoints[::-1])
     yield "DL_NOT_FOLLOWING", delivery_checks.check_convergence, replace(history, setpoints=[])
+    zero_splits = {key: replace(item, setpoints_w=[[] for _ in item.levels_w]) for key, item in journal.splits.items()}
+    held_splits = {key: replace(item, held_bits=2**item.offset_count - 1) for key, item in zero_splits.items()}
+    yield "DL_NOT_HELD", delivery_checks.check_holds, replace(journal, splits=held_splits)
+    yield "P1_WRONG_IDLE", delivery_checks.check_idle_and_continued, replace(journal, splits=held_splits)
+    endless = [replace(item, followed_until=math.inf) for item in history.setpoints]
+    yield "DL_NOT_RELEASED", delivery_checks.check_holds, replace(history, setpoints=endless)
 
     answer = Attempt(0, history.started_at, history.started_at, 200, {"index": 1})
     exclusion = AdminCommand("exclude", journal.battery_ids[:40], {"excluded": True}, None, [answer], [answer])

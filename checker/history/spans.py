@@ -84,6 +84,7 @@ class Assignment:
     instruction_index: int = 0
     region_id: str = ""
     changed_at_ms: int = 0
+    is_held: bool = False
 
 
 class SplitTimeline:
@@ -117,4 +118,5 @@ class SplitTimeline:
             return Assignment(region_id=placement.region_id, changed_at_ms=placement.first_time_ms)
         power_w = float(interpolate_power(split.get_battery_profile(placement.offset), time_ms - split.start_ms))
         changed_at_ms = max(split.time_ms, placement.first_time_ms)
-        return Assignment(power_w, split_index, split.instruction_index, placement.region_id, changed_at_ms)
+        is_held = split.is_held(placement.offset) and 0 <= time_ms - split.start_ms < split.offsets_ms[-1]
+        return Assignment(power_w, split_index, split.instruction_index, placement.region_id, changed_at_ms, is_held)

@@ -1,20 +1,36 @@
-# Meter corrections: a design that needs no new algorithm version
+# Meter corrections
 
-Nothing here is built. A faulty meter that is found weeks later cannot be corrected, because the first reading of a second stands. This note checks that corrections fit `pay-as-instructed/4` and `gb-balancing/3`.
+**Problem.** A faulty meter that was found weeks later could not be corrected, because the first reading of a second stands.
 
-## The design
+## Entries
 
-- **Entries.** A proposal has an id, a reason, its caller, batteries, a span of seconds, and a scale or a replacement value. An approval by an `operator` names the proposal's hash. The leader then writes one market entry for each period of the span,
-  which repeats both callers and that period's part. Its header has the period, so the seal lists it, a revision falls due, and it cannot be hidden from an audit.
-- **Meaning.** Counting and ranks come first, and are unchanged. The last correction that covers a counted reading transforms its original value, and eligibility and the caps then see the result. A correction creates no reading, so a missing one stays missing,
-  and a repeated correction changes nothing. Both properties of the [baseline rule](baseline-rule.md) hold for the transformed readings.
-- **Statements.** A region gains an optional `meter_corrections` member, with their ids, the change of energy, and the net less the net without them. A period without such an entry keeps its bytes.
+A proposal has an id, a reason and rows. An `operator` approves its digest. The leader then writes one market entry for each period, so a seal lists that period, a revision falls due, and it cannot be hidden from an audit.
+The ledger has each approval's next period, so a new leader continues.
 
-## Why no version is needed
+| Choice | Instead of | Why |
+|---|---|---|
+| Each period's entry repeats the whole proposal | That period's rows | A bundle alone then gives the digest that the operator approved. It costs rows times periods, which is limited to 64 MB. |
+| Rows name batteries by id | By index | The operator can compute the digest from what it reads, as `reading show` does, and a restore reuses indexes. |
+| A rule that transforms values | New readings of a higher rank | Three weeks of one meter are 1,800,000 readings, and a late reading would escape. |
+| `audit` raises an alarm for every correction | Trusting the journaled approver | The payee writes the journal. The verifiers reject an approver of another role, but cannot know that the operator really approved. An operator's signature would show that, but its key is a TLS key that no trust file lists. |
 
-A verifier rejects an unknown entry type whose header has a period. An older one therefore refuses a corrected bundle, and never computes a wrong result. Every bundle without the entry keeps its statement.
+No new algorithm version is needed. A verifier rejects an unknown entry type whose header has a period, so an older one refuses a corrected bundle, and every other bundle keeps its statement.
 
-## What it costs
+## The replay
 
-Saved totals hold sums and not readings, so a revision with a new correction must replay its period from the start, twice if it shows the pence separately. Keeping every reading's value was rejected: it would store a period twice for a rare event.
-Market entries are already read before any reading, so the transform is known in time. It belongs in `ReadingTotals.addReading`, with the corrected batteries excluded from the vectorized path as those with a rating change are.
+A statement shows the net less the net without corrections, so a corrected period needs two sets of totals.
+
+| Option | Result |
+|---|---|
+| Subtract each corrected reading from the saved totals | Saved totals fold a battery's complete window into its region's sum, so the battery's cap can no longer be applied. |
+| Save both sets | A second stored format, for a rare event. A new correction would still need a replay from the start. |
+| **Save only the originals, and sum the corrected ones from the start** | The saved state, the incremental revisions and the replay before the seal are unchanged. |
+
+A settler therefore reads the whole period once for each later revision, and twice if that revision changes an earlier correction, because `changed-batteries.csv` needs the previous values. A verifier keeps the corrected
+totals in memory between revisions. A batch's energies are changed in place after decoding, so the vectorized sums still apply.
+
+## Checks
+
+`MeterCorrectionTest.equalsThePeriodOfMetersThatWereRight` compares random corrected periods with journals whose readings had those values from the start. `PythonVerifierTest` compares the verifiers on the same generator.
+It found that the first Java version settled the original readings with the corrected run's algorithm object, which accumulates amounts.
+One model wrote both verifiers' code for this.

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from encoding import RecordReader, check_range
 from entries import MAX_S, Entry, EntryType
 from errors import require, require_equal
+from meter_corrections import MeterCorrection, read_correction
 from schedules import NOT_FIXED, RegionSchedule
 
 MAX_W = 10**12
@@ -92,13 +93,14 @@ class Market:
         self.regions: defaultdict[int, RegionMarket] = defaultdict(RegionMarket)
         self.is_closed = False
         """Whether the entries of revision 0 have been applied."""
+        self.meter_corrections: list[MeterCorrection] = []
         self.system_price: int | None = None
         self.offline_lists: list[tuple[int, list[int]]] = []
         """The time_ms and the battery indexes of each entry."""
 
     def apply_entry(self, entry: Entry) -> None:
         reader, header = RecordReader(entry.payload), entry.header
-        _caller = reader.read_text()
+        caller = reader.read_text()
         require_equal("period", reader.read_i64(), header.period)
         precedes_period = header.time_ms < 1000 * self._start_s
         if header.entry_type in (EntryType.BASELINE, EntryType.DERIVED_BASELINE):
@@ -119,6 +121,10 @@ class Market:
             battery_indexes = reader.read_list(reader.read_i32)
             if not self.is_closed:
                 self.offline_lists.append((header.time_ms, battery_indexes))
+        elif header.entry_type == EntryType.METER_CORRECTION:
+            correction = read_correction(caller, reader, entry.payload)
+            if self._has_baseline_rule:
+                self.meter_corrections.append(correction)
         elif header.entry_type == EntryType.SYSTEM_PRICE:
             self.system_price = reader.read_i64()
         else:

@@ -1,5 +1,6 @@
 """Counts the readings of one period: docs/spec/algorithms.md."""
 
+import copy
 from array import array
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from columns import decode_readings
 from entries import Entry
 from errors import require_equal
 from market import Market, RegionMarket
+from meter_corrections import MeterCorrections
 from registry import METER_STEP_J, Battery, Registry
 from schedules import RegionSchedule, build_schedules
 
@@ -57,12 +59,23 @@ class PeriodInputs:
         self.start_s = registry.period * self.period_seconds
         self._schedules = build_schedules(closing_state, registry)
         self.market = Market(self.start_s, self.period_seconds, self.ruleset.has_baseline_rule, self._schedules)
+        self.corrections = MeterCorrections([], registry)
+        self._clear_readings()
+
+    def _clear_readings(self) -> None:
         self._regions: dict[int, RegionInputs] = {}
         self._totals = FleetTotals(self.period_seconds)
         self.assessment_sums = AssessmentSums()
         self._early_readings: dict[tuple[int, int], tuple[int, int]] = {}
         """By battery and second, the energy and instruction index of each counted reading that another can replace."""
         self.duplicate_count = 0
+
+    def create_corrected(self, corrections: MeterCorrections) -> "PeriodInputs":
+        """Return these inputs without readings, for the sums of corrected values."""
+        corrected = copy.copy(self)
+        corrected.corrections = corrections
+        corrected._clear_readings()
+        return corrected
 
     def get_region(self, region_index: int) -> RegionInputs:
         if region_index not in self._regions:
@@ -94,6 +107,11 @@ class PeriodInputs:
         readings, is_early = decode_readings(entry.payload, self.period_seconds)
         is_early = is_early and self.ruleset.has_baseline_rule
         current_region = current_instruction = -1
+        if self.corrections.rows_by_battery:
+            readings = [
+                (battery_index, second, self.corrections.correct_energy(battery_index, second, energy), instruction)
+                for battery_index, second, energy, instruction in readings
+            ]
         for battery_index, second, new_energy, new_instruction in readings:
             if battery_index >= battery_count or shards[battery_index] != shard:
                 battery = self.registry.get_battery(battery_index)

@@ -19,6 +19,7 @@ from entries import (
     get_cut,
 )
 from errors import VerificationError, format_value, prefix_errors, require, require_equal
+from meter_corrections import MeterCorrections
 from period_inputs import PeriodInputs
 from registry import Registry, extend_registry_digest
 from ruleset_change import RulesetChange, find_ruleset_change
@@ -117,6 +118,20 @@ def _create_inputs(bundle: Bundle, loader: _RegistryLoader, closing: ClosingRang
         return PeriodInputs(loader.registry, closing.state)
 
 
+def _count_corrected_readings(bundle: Bundle, inputs: PeriodInputs, ranges: list[JournalRange]) -> PeriodInputs:
+    """Return `inputs` unless the period has meter corrections, and otherwise count all readings again."""
+    corrections = MeterCorrections(inputs.market.meter_corrections, inputs.registry)
+    if not corrections.rows_by_battery:
+        return inputs
+    corrected = inputs.create_corrected(corrections)
+    for number in sorted({item.seal_number for item in ranges}):
+        seal = bundle.read_seal(number)
+        for journal, headers in enumerate(bundle.read_ranges(seal)):
+            if journal != DISPATCH_JOURNAL:
+                bundle.visit_entries(seal, headers, inputs.registry.period, corrected.count_readings)
+    return corrected
+
+
 def _check_members(path: str, published: object, computed: object) -> None:
     """Raise for the first JSON value at or below `path` that differs."""
     if published == computed:
@@ -197,8 +212,9 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
                     bundle.visit_entries(input_seal, headers, period, inputs.count_readings)
         unapplied_seals.clear()
         inputs.market.is_closed = True
+        corrected = _count_corrected_readings(bundle, inputs, ranges)
         with prefix_errors("statement.json"):
-            revision = build_revision(inputs, seal, ranges, revision)
+            revision = build_revision(corrected, inputs, seal, ranges, revision)
         pence_by_region = {region["region_id"]: int(region["net_pence"]) for region in revision.document["regions"]}
         summaries.append(RevisionSummary(seal.number, revision.digest, pence_by_region))
     assert revision is not None  # The closing seal always yields one.

@@ -157,9 +157,27 @@ def _format_correction(regions: list[JsonObject], previous: Revision) -> JsonObj
     return {"previous_revision_digest": previous.digest.hex(), "regions": changed_regions, **format_decimals(**totals)}
 
 
-def build_revision(inputs: PeriodInputs, seal: Seal, ranges: list[JournalRange], previous: Revision | None) -> Revision:
-    """Build the revision that `seal` yields. `inputs` has applied every entry of `ranges`."""
+def _add_meter_corrections(regions: list[JsonObject], inputs: PeriodInputs, original_inputs: PeriodInputs) -> None:
+    for region, original in zip(regions, _settle_regions(original_inputs)):
+        if references := inputs.corrections.references_by_region[inputs.registry.region_ids.index(region["region_id"])]:
+            differences = format_decimals(
+                metered_j=int(region["energy"]["metered_j"]) - int(original["energy"]["metered_j"]),
+                net_pence=saturate_integer(int(region["net_pence"]) - int(original["net_pence"])),
+            )
+            region["meter_corrections"] = {"corrections": references, **differences}
+
+
+def build_revision(
+    inputs: PeriodInputs,
+    original_inputs: PeriodInputs,
+    seal: Seal,
+    ranges: list[JournalRange],
+    previous: Revision | None,
+) -> Revision:
+    """Build the revision that `seal` yields. Both inputs have applied `ranges`, the second without meter corrections."""
     regions = _settle_regions(inputs)
+    if inputs is not original_inputs:
+        _add_meter_corrections(regions, inputs, original_inputs)
     batteries_csv = _encode_batteries_csv(inputs)
     counted, expected, net_pence = (
         sum(int(region[name]) for region in regions) for name in ("readings_counted", "readings_expected", "net_pence")

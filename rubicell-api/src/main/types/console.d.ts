@@ -178,6 +178,7 @@ type SettledRegion = {
   energy: Energy;
   net_pence: string;
   assessment?: Assessment;
+  meter_corrections?: MeterCorrections;
 } & ({ pay_as_instructed: PayAsInstructedResult } | { gb_balancing: GbBalancingResult });
 
 interface PayAsInstructedResult {
@@ -188,6 +189,10 @@ interface PayAsInstructedResult {
   shortfall_j: string;
   non_delivery_charge_pence: string;
 }
+
+type MeterCorrections = Record<"metered_j" | "net_pence", string> & {
+  corrections: Record<"correction_id" | "sha256", string>[];
+};
 
 type Assessment = Record<"instructed_j" | "delivered_j" | "readings_missing", string> &
   Record<

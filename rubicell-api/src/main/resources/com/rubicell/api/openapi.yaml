@@ -381,6 +381,63 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/MarketImport"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/meter-corrections:
+    get:
+      operationId: listMeterCorrections
+      summary: The open meter corrections and the last 100 others, without their rows
+      x-roles: [operator, administrator, viewer, auditor]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: object, required: [corrections], properties: {corrections: {type: array, items: {$ref: "#/components/schemas/MeterCorrection"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: proposeMeterCorrection
+      summary: Propose to scale or replace readings
+      x-roles: [administrator]
+      parameters:
+        - {name: correction_id, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: reason, in: query, required: true, schema: {type: string, maxLength: 500}}
+      requestBody:
+        required: true
+        description: The columns are battery_id, start_at, end_at, and scale or energy_j.
+        content: {text/csv: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/MeterCorrection"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/meter-corrections/{id}:
+    get:
+      operationId: getMeterCorrection
+      summary: One meter correction, with its rows
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+      responses:
+        "200": {$ref: "#/components/responses/MeterCorrection"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/meter-corrections/{id}/approve:
+    post:
+      operationId: approveMeterCorrection
+      summary: Approve a meter correction, which revises its periods
+      x-roles: [operator]
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [sha256], properties: {sha256: {type: string}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/MeterCorrection"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/meter-corrections/{id}/reject:
+    post:
+      operationId: rejectMeterCorrection
+      summary: Reject or withdraw a pending meter correction
+      x-roles: [operator, administrator]
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+      responses:
+        "200": {$ref: "#/components/responses/MeterCorrection"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/regions/{id}/market-inputs:
     get:
       operationId: listMarketInputs
@@ -558,6 +615,9 @@ components:
             properties:
               battery_ids: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
   responses:
+    MeterCorrection:
+      description: The correction, with its rows.
+      content: {application/json: {schema: {$ref: "#/components/schemas/MeterCorrection"}}}
     Problem:
       description: An error.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -574,6 +634,28 @@ components:
       description: The change is journaled.
       content: {application/json: {schema: {$ref: "#/components/schemas/RulesetChange"}}}
   schemas:
+    MeterCorrection:
+      type: object
+      required: [correction_id, state, sha256, proposed_by, reason, row_count]
+      properties:
+        correction_id: {type: string}
+        state: {type: string, enum: [pending, approved, applied, rejected]}
+        sha256: {type: string}
+        proposed_by: {type: string}
+        decided_by: {type: string}
+        reason: {type: string}
+        row_count: {type: integer}
+        rows:
+          type: array
+          items:
+            type: object
+            required: [battery_id, start_at, end_at]
+            properties:
+              battery_id: {type: string}
+              start_at: {type: string, format: date-time}
+              end_at: {type: string, format: date-time}
+              scale: {type: string, description: A decimal.}
+              energy_j: {type: integer}
     Id: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
     Power: {type: integer, format: int64, minimum: -1000000000000, maximum: 1000000000000}

@@ -1,5 +1,6 @@
 package com.rubicell.audit;
 
+import com.rubicell.model.dispatch.Fields;
 import java.util.Locale;
 
 /** A finding that needs a person. Its message is constant for as long as the finding holds. */
@@ -9,7 +10,8 @@ record Alarm(Kind kind, String message) {
     FORK,
     RECEIPT,
     OVERDUE,
-    BASELINE;
+    BASELINE,
+    CORRECTION;
 
     String getLabel() {
       return name().toLowerCase(Locale.ROOT);
@@ -18,7 +20,7 @@ record Alarm(Kind kind, String message) {
 
   Alarm {
     // A server's text must not be able to add lines or escape sequences to the log.
-    message = message.replaceAll("\\p{Cc}", "?");
+    message = Fields.removeControlCharacters(message);
   }
 
   @Override

@@ -84,6 +84,13 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
   private List<Long> acceptedBaselinePeriods = new ArrayList<>();
 
   @Option(
+      names = "--accept-correction",
+      paramLabel = "SHA256",
+      split = ",",
+      description = "Digests of meter corrections whose approval the operator has confirmed.")
+  private List<String> acceptedCorrections = new ArrayList<>();
+
+  @Option(
       names = "--overdue-s",
       paramLabel = "SECONDS",
       description =
@@ -114,17 +121,22 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--overdue-s must be at least 1, but was " + overdueSeconds);
     }
+    return new Auditor.Settings(
+        trustFile,
+        parseDigests("--ruleset", rulesetDigests),
+        receiptsFiles,
+        Set.copyOf(acceptedEntries),
+        Set.copyOf(acceptedBaselinePeriods),
+        Set.copyOf(parseDigests("--accept-correction", acceptedCorrections)),
+        from,
+        overdueSeconds);
+  }
+
+  private List<Digest> parseDigests(String optionName, List<String> texts) {
     try {
-      return new Auditor.Settings(
-          trustFile,
-          rulesetDigests.stream().map(Digest::parseHex).toList(),
-          receiptsFiles,
-          Set.copyOf(acceptedEntries),
-          Set.copyOf(acceptedBaselinePeriods),
-          from,
-          overdueSeconds);
+      return texts.stream().map(Digest::parseHex).toList();
     } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), "--ruleset: " + e.getMessage(), e);
+      throw new ParameterException(spec.commandLine(), optionName + ": " + e.getMessage(), e);
     }
   }
 

@@ -9,6 +9,8 @@ import com.rubicell.attestation.TrustFile;
 import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.dispatch.DerivedBaseline;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
@@ -48,6 +50,7 @@ final class Auditor {
    * @param from the first period of a new audit, in any form that the API accepts
    * @param acceptedEntries the indexes of entries that need no receipt
    * @param acceptedBaselinePeriods the periods whose baselines raise no alarm
+   * @param acceptedCorrections the digests of the meter corrections that the operator has confirmed
    */
   record Settings(
       Path trustFile,
@@ -55,6 +58,7 @@ final class Auditor {
       List<Path> receiptsFiles,
       Set<Long> acceptedEntries,
       Set<Long> acceptedBaselinePeriods,
+      Set<Digest> acceptedCorrections,
       String from,
       int overdueSeconds) {}
 
@@ -160,7 +164,9 @@ final class Auditor {
   }
 
   private boolean isAccepted(AuditHistory.Finding finding) {
-    return settings.acceptedBaselinePeriods().contains(Long.valueOf(finding.key()));
+    return finding.alarm().kind() == Kind.CORRECTION
+        ? settings.acceptedCorrections().contains(Digest.parseHex(finding.key()))
+        : settings.acceptedBaselinePeriods().contains(Long.valueOf(finding.key()));
   }
 
   private void addReceiptAlarms(long period, ReceiptCheck check, List<Alarm> alarms) {
@@ -321,6 +327,7 @@ final class Auditor {
         verified == null ? checkDerivedBaselines(client, bundle) : List.of();
     history.addBundle(bundle, check);
     history.getFindings().addAll(findings);
+    bundle.inputs().meterCorrections().getEntries().forEach(this::recordMeterCorrection);
     history.getMismatchedBaselines().addAll(mismatchedBaselines);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
@@ -384,6 +391,18 @@ final class Auditor {
                           new Alarm(Kind.BASELINE, message), Long.toString(period))));
     }
     return findings;
+  }
+
+  /** The journal's word that an operator approved a correction is the payee's own. */
+  private void recordMeterCorrection(MeterCorrection entry) {
+    MeterCorrectionProposal proposal = entry.proposal();
+    String digest = proposal.computeDigest().toHex();
+    String message =
+        "meter correction %s with sha256 %s is journaled as approved by %s, for the reason: %s"
+            .formatted(proposal.correctionId(), digest, entry.caller(), proposal.reason());
+    history
+        .getFindings()
+        .add(new AuditHistory.Finding(new Alarm(Kind.CORRECTION, message), digest));
   }
 
   private void saveHistory() throws IOException {

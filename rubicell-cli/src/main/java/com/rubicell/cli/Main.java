@@ -42,6 +42,7 @@ public final class Main {
           "fleet",
           "ruleset",
           "market",
+          "reading",
           "statement",
           "invoice",
           "energy",

@@ -22,13 +22,11 @@ import com.rubicell.settlement.CarriedState;
 import com.rubicell.settlement.Ruleset;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,7 +90,7 @@ class CommandSequenceTest {
     assertEquals(activeCount, countBatteries(fixture).stream().mapToInt(count -> count).sum());
     var registry = new com.rubicell.settlement.Registry();
     var carriedState = new CarriedState();
-    for (Entry entry : readJournal(fixture)) {
+    for (Entry entry : fixture.readEntries()) {
       carriedState.apply(entry);
       if (carriedState.isRegistryEntry(entry.header().type())) {
         registry.applyPayload(entry.header(), DispatchEntry.decode(entry).orElseThrow());
@@ -192,18 +190,6 @@ class CommandSequenceTest {
     private String selectBatteryId() {
       return selectRegionId() + "-" + random.nextInt(10);
     }
-  }
-
-  private static List<Entry> readJournal(DispatchFixture fixture) {
-    JournalReplica journal = fixture.awaitLeader().journal();
-    long lastIndex = journal.getStatus().commitIndex();
-    List<Entry> entries = new ArrayList<>();
-    while (entries.size() < lastIndex) {
-      var batch = new CompletableFuture<List<Entry>>();
-      journal.readEntries(entries.size() + 1L, 1 << 20, batch::complete);
-      entries.addAll(fixture.awaitResult(batch));
-    }
-    return entries;
   }
 
   private static FleetImportPart createPart(

@@ -15,6 +15,7 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.gateway.delivery.BatterySink;
 import com.rubicell.gateway.delivery.GatewayDelivery;
+import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
@@ -305,6 +306,19 @@ public final class DispatchFixture implements BatterySink {
     var reply = new CompletableFuture<Optional<R>>();
     client.sendQuery(query, replyType, reply::complete);
     return awaitResult(reply).orElseThrow();
+  }
+
+  /** Returns the leader's committed entries. */
+  List<Entry> readEntries() {
+    JournalReplica journal = awaitLeader().journal();
+    List<Entry> entries = new ArrayList<>();
+    long lastIndex = journal.getStatus().commitIndex();
+    while (entries.size() < lastIndex) {
+      var batch = new CompletableFuture<List<Entry>>();
+      journal.readEntries(entries.size() + 1L, 1 << 20, batch::complete);
+      entries.addAll(awaitResult(batch));
+    }
+    return entries;
   }
 
   List<DispatchReply.EventStatus> listEvents() {

@@ -25,6 +25,8 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RevisionRequest;
@@ -145,6 +147,12 @@ final class CommandProcessor {
     if (!isBusy && state.getImports().isFullyStaged() && log.isOpen() && !postponeImportStep()) {
       continueImport();
     }
+    if (!isBusy && log.isOpen()) {
+      state
+          .getMeterCorrections()
+          .findDueEntry()
+          .ifPresent(entry -> appendEntry(entry, log.getTimeMillis(), _ -> {}));
+    }
   }
 
   /**
@@ -179,6 +187,22 @@ final class CommandProcessor {
       case Append(DispatchEntry entry) when ImportPlan.isProposal(entry) ->
           importMarketValues(item, entry, timeMillis);
       case ImportMarketValues command -> importMarketValues(item, command.proposal(), timeMillis);
+      case Append(MeterCorrectionProposal proposal) ->
+          commitIfNeeded(
+              item,
+              proposal,
+              timeMillis,
+              () ->
+                  state
+                      .getMeterCorrections()
+                      .checkProposal(
+                          proposal, state, settings.settlementStartSecond(), timeMillis));
+      case Append(MeterCorrectionDecision decision) ->
+          commitIfNeeded(
+              item,
+              decision,
+              timeMillis,
+              () -> state.getMeterCorrections().checkDecision(decision));
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
   }
@@ -292,6 +316,8 @@ final class CommandProcessor {
           RevocationEntry _,
           ShardAddition _,
           RevisionRequest _,
+          MeterCorrectionProposal _,
+          MeterCorrectionDecision _,
           FleetImportPart _,
           RefusedAttempts _ ->
           role == NodeRole.API;
@@ -301,6 +327,23 @@ final class CommandProcessor {
       case KeyAnnouncement _ -> true;
       default -> false;
     };
+  }
+
+  /** {@code check} returns false for a repetition, and throws for an invalid entry. */
+  private void commitIfNeeded(
+      Item item, DispatchEntry entry, long timeMillis, BooleanSupplier check) {
+    boolean isNeeded;
+    try {
+      isNeeded = check.getAsBoolean();
+    } catch (IllegalArgumentException e) {
+      reject(item, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (isNeeded) {
+      commitEntry(item, entry, timeMillis);
+    } else {
+      item.responder().accept(describeCommit(log.getAppliedIndex(), entry));
+    }
   }
 
   private void appendOnce(Item item, DispatchEntry entry, long timeMillis) {

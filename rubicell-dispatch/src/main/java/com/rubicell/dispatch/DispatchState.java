@@ -10,6 +10,7 @@ import com.rubicell.dispatch.fleet.ImportLedger;
 import com.rubicell.dispatch.fleet.RatingHistory;
 import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.dispatch.market.MarketLedger;
+import com.rubicell.dispatch.market.MeterCorrectionLedger;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.schedule.Schedule;
@@ -48,6 +49,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
   private WearLedger wear = new WearLedger(WearLedger.Snapshot.EMPTY);
   private ChargeLedger charges = new ChargeLedger(List.of());
   private MarketLedger market;
+  private MeterCorrectionLedger meterCorrections;
 
   record Snapshot(
       Fleet.Snapshot fleet,
@@ -59,12 +61,14 @@ public final class DispatchState implements DeliveryHost, SealContext {
       @Since(2) List<RatingHistory.Change> ratingChanges,
       @Since(2) WearLedger.Snapshot wear,
       @Since(3) Optional<UnsentInstructions.Snapshot> unsent,
+      @Since(6) List<MeterCorrectionLedger.Correction> meterCorrections,
       @Since(6) List<ChargeLedger.RegionEstimate> charges) {}
 
   public DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
     market =
         new MarketLedger(periodMillis, List.of(), MarketLedger.Snapshot.createEmpty(List.of()));
+    meterCorrections = new MeterCorrectionLedger(settings.periodSeconds(), List.of());
     settlerQuorumSize = settings.settlerCount() / 2 + 1;
     configuredEpoch = settings.epoch();
   }
@@ -80,6 +84,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
         ratingHistory.captureSnapshot(),
         wear.captureSnapshot(),
         Optional.of(unsent.captureSnapshot()),
+        meterCorrections.captureSnapshot(),
         charges.captureSnapshot());
   }
 
@@ -102,6 +107,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
             snapshot
                 .market()
                 .orElseGet(() -> MarketLedger.Snapshot.createEmpty(registry.listPricedPeriods())));
+    meterCorrections =
+        new MeterCorrectionLedger((int) (periodMillis / 1000), snapshot.meterCorrections());
     imports = new ImportLedger(snapshot.imports());
     events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
     wear = new WearLedger(snapshot.wear());
@@ -182,6 +189,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   public MarketLedger getMarket() {
     return market;
+  }
+
+  public MeterCorrectionLedger getMeterCorrections() {
+    return meterCorrections;
   }
 
   ImportLedger getImports() {

@@ -10,6 +10,7 @@ import com.rubicell.api.route.AdministrationRoutes;
 import com.rubicell.api.route.FleetRoutes;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.MarketRoutes;
+import com.rubicell.api.route.MeterCorrectionRoutes;
 import com.rubicell.api.route.RulesetRoutes;
 import com.rubicell.api.route.StatementRoutes;
 import com.rubicell.consensus.LeaderTracker;
@@ -75,6 +76,7 @@ public final class ApiNode {
               new FleetRoutes(access).register(router);
               AdministrationRoutes.register(router, access, context);
               statementRoutes.register(router);
+              new MeterCorrectionRoutes(access).register(router);
               new RulesetRoutes(access, context.getSettings().periodSeconds()).register(router);
               new MarketRoutes(context.getSettings(), access, statementRoutes.getSettlers())
                   .register(router);

@@ -40,9 +40,18 @@ class StatementWriterTest {
     var energy = new Statement.Energy(1, 2, 3, 4, 5L);
     List<Region> regions =
         List.of(
-            new Region("a", 1, 2, energy, 3, new PayAsInstructedResult(lines, 4, 5, 6), null, null),
             new Region(
-                "b", 1, 2, energy, 3, new PayAsInstructedResult(List.of(), 4, 5, 6), null, null),
+                "a", 1, 2, energy, 3, new PayAsInstructedResult(lines, 4, 5, 6), null, null, null),
+            new Region(
+                "b",
+                1,
+                2,
+                energy,
+                3,
+                new PayAsInstructedResult(List.of(), 4, 5, 6),
+                null,
+                null,
+                null),
             new Region(
                 "c",
                 1,
@@ -73,7 +82,13 @@ class StatementWriterTest {
                     BigInteger.TWO,
                     7,
                     8,
-                    9)));
+                    9),
+                new Statement.CorrectionEffect(
+                    List.of(
+                        new Statement.CorrectionReference("a", Digest.ZERO),
+                        new Statement.CorrectionReference("b", Digest.ZERO)),
+                    1,
+                    -2)));
     var range = new JournalRange(1, 2, 3, createDigest(4), 5, createDigest(6));
     var totals = new Statement.RegionTotals("a", 1, 2, 3);
     var statement =

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DispatchEntryType;
@@ -183,6 +184,42 @@ class MarketInputsTest {
         }
       }
     }
+  }
+
+  @Test
+  @Order(6)
+  void aMeterCorrectionRevisesAPeriodOnceTheOperatorApprovesIt() throws Exception {
+    long period = defaultRulesetPeriod;
+    Path file =
+        Files.writeString(
+            directory.resolve("correction.csv"),
+            "battery_id,start_at,end_at,energy_j\nfirst,%s,%s,5000\nsecond,%1$s,%2$s,5000\n"
+                .formatted(getPeriodStart(period), getPeriodStart(period + 1)));
+    String reason = "a 50% error & more";
+    runCommand("reading", "correct", file, "--id", "c1", "--reason", reason);
+    JsonNode shown =
+        new ObjectMapper().readTree(runCommand("reading", "show", "c1", "--preview", "--json"));
+    assertEquals(reason, shown.path("reason").asText());
+    String digest = shown.path("sha256").asText();
+    byte[] approval = ("{\"sha256\":\"" + digest + "\"}").getBytes(UTF_8);
+    assertEquals(
+        403,
+        administrator
+            .send("POST", "/v1/meter-corrections/c1/approve", "application/json", approval)
+            .status());
+
+    runCommand("reading", "approve", "c1", "--sha256", digest);
+
+    Statement.Region region =
+        waitForStatement(
+                period, statement -> statement.regions().getFirst().meterCorrections() != null)
+            .regions()
+            .getFirst();
+    assertEquals(5000 * region.readingsCounted(), region.energy().meteredJ());
+    assertEquals(shown.path("change_pence").asLong(-1), region.meterCorrections().netPence());
+    assertContains("applied", runCommand("reading", "list"));
+    assertContains(
+        digest, fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess());
   }
 
   private static CommandResult publishRuleset(Ruleset ruleset, String... options) throws Exception {

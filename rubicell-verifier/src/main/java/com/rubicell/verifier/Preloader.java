@@ -72,7 +72,7 @@ public enum Preloader implements Runnable {
     var _ =
         StatementWriter.encodeRegion(
             new Statement.Region(
-                "id", 0, 0, new Statement.Energy(0, 0, 0, 0, 0L), 0, result, null, null));
+                "id", 0, 0, new Statement.Energy(0, 0, 0, 0, 0L), 0, result, null, null, null));
     var _ = Instant.EPOCH + " " + LondonCalendar.computeSettlementDate(0);
   }
 

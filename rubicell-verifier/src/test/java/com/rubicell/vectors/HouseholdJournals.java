@@ -9,10 +9,13 @@ import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.PowerProfile;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -51,7 +54,11 @@ public final class HouseholdJournals {
   public enum Arrival {
     BEFORE_SEAL,
     /** Each of several corrections adds one reading, one second, or one battery's outage. */
-    IN_CORRECTIONS
+    IN_CORRECTIONS,
+    /** Likewise, with some early batches, and with meter corrections before some of the seals. */
+    WITH_METER_CORRECTIONS,
+    /** The same readings, but each already has the value that all the meter corrections give it. */
+    ALREADY_CORRECTED
   }
 
   private record Reading(int battery, int second, int joules) {}
@@ -170,7 +177,7 @@ public final class HouseholdJournals {
 
   private void writeReadings(List<Reading> readings, Arrival arrival) {
     var batches = new ArrayList<List<Reading>>();
-    for (int i = 0; arrival == Arrival.IN_CORRECTIONS && i < CORRECTION_COUNT; i++) {
+    for (int i = 0; arrival != Arrival.BEFORE_SEAL && i < CORRECTION_COUNT; i++) {
       // A reading that holds a whole step changes the most when it is missing.
       List<Reading> steps =
           readings.stream()
@@ -198,13 +205,59 @@ public final class HouseholdJournals {
     batches.add(readings);
     Collections.reverse(batches);
     journals.advanceTime(journals.getPeriodStartMillis(PERIOD + 1));
-    for (List<Reading> batch : batches) {
+    boolean hasCorrections = arrival.compareTo(Arrival.WITH_METER_CORRECTIONS) >= 0;
+    List<List<Row>> rowsByBatch =
+        batches.stream().map(_ -> hasCorrections ? drawRows() : List.<Row>of()).toList();
+    List<Row> appliedRows =
+        arrival == Arrival.ALREADY_CORRECTED
+            ? rowsByBatch.stream().flatMap(List::stream).toList()
+            : List.of();
+    for (int index = 0; index < batches.size(); index++) {
       var builder = new ReadingBatchBuilder();
-      batch.forEach(
-          reading -> builder.addReading(reading.battery(), reading.second(), reading.joules(), 0));
-      journals.appendReadings(0, PERIOD, builder.encode());
+      for (Reading reading : batches.get(index)) {
+        builder.addReading(
+            reading.battery(), reading.second(), correctReading(reading, appliedRows), 0);
+      }
+      boolean isEarly = hasCorrections && random.nextInt(3) == 0;
+      journals.appendReadings(0, PERIOD, isEarly ? builder.encodeEarly() : builder.encode());
+      if (arrival == Arrival.WITH_METER_CORRECTIONS && !rowsByBatch.get(index).isEmpty()) {
+        journals.appendMeterCorrection(PERIOD, "c" + index, rowsByBatch.get(index));
+      }
       journals.sealPeriods(journals.getNextOpenPeriod());
     }
+  }
+
+  private List<Row> drawRows() {
+    var rows = new ArrayList<Row>();
+    for (int count = selectValue(0, 0, 1, 3); count > 0; count--) {
+      long startSecond = START_MILLIS / 1000 + random.nextInt(-60, PERIOD_SECONDS + 10);
+      int scalePpm = selectValue(0, 500_000, 1_000_000, 1_033_333, -1_000_000, Integer.MAX_VALUE);
+      rows.add(
+          new Row(
+              "battery-" + random.nextInt(batteryCount + 1),
+              startSecond,
+              startSecond + selectValue(1, 30, 200),
+              scalePpm,
+              scalePpm == 0 ? random.nextInt(-6000, 6000) : 0));
+    }
+    return rows;
+  }
+
+  private static int correctReading(Reading reading, List<Row> rows) {
+    long second = START_MILLIS / 1000 + reading.second();
+    int joules = reading.joules();
+    for (Row row : rows) {
+      if (row.batteryId().equals("battery-" + reading.battery())
+          && second >= row.startSecond()
+          && second < row.endSecond()) {
+        joules =
+            BigDecimal.valueOf((long) reading.joules() * row.scalePpm(), 6)
+                    .setScale(0, RoundingMode.HALF_UP)
+                    .intValueExact()
+                + row.offsetJoules();
+      }
+    }
+    return joules;
   }
 
   private long drawLevel() {

@@ -12,6 +12,8 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
@@ -139,6 +141,14 @@ public final class SyntheticJournals {
 
   public void appendReadings(int shard, long period, byte[] payload) {
     appendPayload(JournalIds.forShard(shard), ReadingBatch.ENTRY_TYPE, period, payload);
+  }
+
+  /** Appends a period's entry of an approved correction, and returns its proposal. */
+  public MeterCorrectionProposal appendMeterCorrection(
+      long period, String correctionId, List<MeterCorrectionProposal.Row> rows) {
+    var proposal = new MeterCorrectionProposal(CALLER, correctionId, "faulty meter", rows);
+    appendEntry(new MeterCorrection("operator:example", period, proposal));
+    return proposal;
   }
 
   public void addShard() {
@@ -283,7 +293,8 @@ public final class SyntheticJournals {
     lastEntries.add(new Cut(lastEntries.size(), 0, Digest.ZERO));
   }
 
-  private Entry appendPayload(int journalId, int type, long period, byte[] payload) {
+  /** Appends any bytes, so also a payload that no record can hold. */
+  public Entry appendPayload(int journalId, int type, long period, byte[] payload) {
     Cut last = lastEntries.get(journalId);
     Entry entry =
         Entry.create(

@@ -16,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-]SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -65,6 +65,12 @@ public final class VectorWriter {
               Long.parseLong(name.substring("homes-".length())),
               HouseholdJournals.Output.NEAR_LEVEL,
               HouseholdJournals.Arrival.IN_CORRECTIONS,
+              settler::appendEntry);
+      case String _ when name.startsWith("corrections-") ->
+          HouseholdJournals.writeJournals(
+              Long.parseLong(name.substring("corrections-".length())),
+              HouseholdJournals.Output.NEAR_LEVEL,
+              HouseholdJournals.Arrival.WITH_METER_CORRECTIONS,
               settler::appendEntry);
       default -> RandomJournals.writeJournals(Long.parseLong(name), settler::appendEntry);
     }

@@ -11,8 +11,11 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.HouseholdChange;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -259,6 +262,22 @@ class InvalidJournalTest {
     journals.appendEntry(seal);
     journals.appendEntry(new SystemPrice(CALLER, PERIOD, 0));
     assertRejected("entry 5: time_ms must be from", "entry 5: time_ms is");
+  }
+
+  @Test
+  void rejectsAMeterCorrectionThatNoOperatorApproved() {
+    var proposal =
+        new MeterCorrectionProposal(
+            CALLER, "c1", "", List.of(new MeterCorrectionProposal.Row("battery-0", 0, 1, 0, 0)));
+    byte[] payload = new MeterCorrection("operator:a", PERIOD, proposal).encode();
+    journals.appendPayload(
+        0,
+        DispatchEntryType.METER_CORRECTION.getNumber(),
+        PERIOD,
+        new String(payload, StandardCharsets.ISO_8859_1)
+            .replace("operator:a", "auditor:ab")
+            .getBytes(StandardCharsets.ISO_8859_1));
+    assertRejected("must be approved by an operator", "must be approved by an operator");
   }
 
   private void assertRejected(String expectedJavaMessage, String expectedPythonMessage) {

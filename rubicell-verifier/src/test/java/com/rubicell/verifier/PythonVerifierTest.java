@@ -21,7 +21,7 @@ class PythonVerifierTest {
         .mapToObj(seed -> Long.toString(100 + seed))
         .flatMap(
             name ->
-                Stream.of("", "spans-", "reversals-", "baselines-", "homes-")
+                Stream.of("", "spans-", "reversals-", "baselines-", "homes-", "corrections-")
                     .map(prefix -> prefix + name));
   }
 

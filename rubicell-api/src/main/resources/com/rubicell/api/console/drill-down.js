@@ -202,6 +202,11 @@ export async function showDrillDown(statement, path) {
         const description = describeAssessment(region.assessment);
         tableContainer.before(createElement("p", { className: "muted" }, description));
       }
+      if (region.meter_corrections) {
+        tableContainer.before(
+          createElement("p", {}, describeMeterCorrections(region.meter_corrections)),
+        );
+      }
       const lines = listLines(region, statement.system_price);
       showTable(lines, createLineColumns(createLink), LINE_CSV);
       if ("gb_balancing" in region) {
@@ -285,6 +290,15 @@ function createLineColumns(createLink) {
 /** @param {Line} line */
 function formatLineLabel({ kind, pairId }) {
   return LINE_LABELS[kind] + (pairId ? `, pair ${pairId}` : "");
+}
+
+/** @param {MeterCorrections} effect */
+function describeMeterCorrections(effect) {
+  const ids = effect.corrections.map((correction) => correction.correction_id).join(", ");
+  return (
+    `Meter corrections (${ids}) changed the metered energy by ${formatEnergy(effect.metered_j)}` +
+    ` and the net amount by ${formatMoney(effect.net_pence)}.`
+  );
 }
 
 /** Says what a region's lines were measured against. @param {Assessment} assessment */

@@ -147,6 +147,11 @@ public final class StatementClient {
     }
   }
 
+  /** Throws unless the battery is or was enrolled. */
+  public void requireBattery(String batteryId) throws IOException {
+    var _ = getBody("/v1/batteries/" + batteryId);
+  }
+
   /** Returns the signed bytes of one revision. */
   public byte[] getStatement(long period, int revision) throws IOException {
     return getBody("/v1/statements/" + period + "/" + revision);

@@ -254,6 +254,8 @@ public final class QueryProcessor {
                   state, keepsHubs ? StagedImport.copyEnrolledHubs(state.getFleet(), part) : part)
               .orElse(new DispatchReply.Rejected("", List.of()));
       case DispatchRequest.ListMarketValues marketQuery -> listMarketValues(marketQuery);
+      case DispatchRequest.ListMeterCorrections(Optional<String> correctionId) ->
+          state.getMeterCorrections().listCorrections(correctionId);
       case DispatchRequest.ListWarnings _ ->
           RegionWarnings.listWarnings(
               state, createPlanner(log.getTimeMillis()), log.getTimeMillis());

@@ -23,7 +23,8 @@ public sealed interface DispatchReply
         MarketValues,
         DispatchReply.Warnings,
         DispatchReply.Precondition,
-        DispatchReply.RevocationKeys {
+        DispatchReply.RevocationKeys,
+        MeterCorrectionList {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply

@@ -182,7 +182,8 @@ public sealed interface DispatchRequest
           FindImportConflicts,
           ListBatteries,
           ListWarnings,
-          ListRevocations {}
+          ListRevocations,
+          ListMeterCorrections {}
 
   /** Answered with the {@link DispatchReply.RevocationKeys} from {@code offset} on. */
   @Since(3)
@@ -248,6 +249,10 @@ public sealed interface DispatchRequest
       Fields.requireRange("limit", limit, 1, MAX_LIMIT);
     }
   }
+
+  /** Answered with a {@link MeterCorrectionList}. */
+  @Since(6)
+  record ListMeterCorrections(Optional<String> correctionId) implements Query {}
 
   /** Answered with {@link DispatchReply.Rulesets}. */
   record ListRulesets() implements Query {}

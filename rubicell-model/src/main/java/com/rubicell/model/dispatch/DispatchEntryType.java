@@ -59,6 +59,9 @@ public enum DispatchEntryType {
   RESERVE_CHANGE(61, ReserveChange.class),
   EXCLUSION_EXPIRY(62, ExclusionExpiry.class),
   DERIVED_BASELINE(65, DerivedBaseline.class),
+  METER_CORRECTION_PROPOSAL(66, MeterCorrectionProposal.class),
+  METER_CORRECTION_DECISION(67, MeterCorrectionDecision.class),
+  METER_CORRECTION(68, MeterCorrection.class),
   SEAL_DELAY(71, SealDelay.class),
   FLEET_IMPORT_PART_WITH_ZONES(72, FleetImportPart.class),
   ZONE_CHANGE(73, ZoneChange.class),
@@ -134,6 +137,7 @@ public enum DispatchEntryType {
       case SPARSE_DELIVERY -> DELIVERY;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
       case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
+      case METER_CORRECTION_PROPOSAL, METER_CORRECTION_DECISION -> METER_CORRECTION;
       case MEASURED_BASELINE, DERIVED_BASELINE -> BASELINE;
       case FLEET_IMPORT_PART_WITH_RESERVES, FLEET_IMPORT_PART_WITH_ZONES -> FLEET_IMPORT_PART;
       default -> this;

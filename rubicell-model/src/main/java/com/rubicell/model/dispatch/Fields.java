@@ -51,6 +51,11 @@ public final class Fields {
     }
   }
 
+  /** Keeps text from a journal from adding lines or escape sequences to a terminal. */
+  public static String removeControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
+  }
+
   /** Shortens a value for use in an error message. */
   public static String abbreviateText(String text) {
     return text.length() <= 80 ? text : text.substring(0, 80) + "...";

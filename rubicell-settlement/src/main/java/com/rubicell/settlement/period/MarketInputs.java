@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.settlement.Ruleset;
@@ -33,6 +34,7 @@ public final class MarketInputs {
   private final Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
   private final Map<Integer, RegionLadder> ladderByRegion = new TreeMap<>();
   private final List<DerivedBaseline> derivedBaselines = new ArrayList<>();
+  private final List<MeterCorrection> meterCorrections = new ArrayList<>();
   private final List<OfflineList> offlineLists = new ArrayList<>();
   private final PeriodInterval interval;
   private final boolean hasBaselineRule;
@@ -71,6 +73,7 @@ public final class MarketInputs {
                     region -> applyLadder(index, isBeforePeriod, RegionLadder.fromPrices(region)));
         case BidOfferLadders ladders ->
             ladders.regions().forEach(region -> applyLadder(index, isBeforePeriod, region));
+        case MeterCorrection correction when hasBaselineRule -> meterCorrections.add(correction);
         case OfflineBatteries offline ->
             offlineLists.add(
                 new OfflineList(interval.ceilToOffset(timeMillis), offline.batteryIndexes()));
@@ -82,6 +85,7 @@ public final class MarketInputs {
   public static boolean includesType(int entryType) {
     return entryType == DispatchEntryType.BASELINE.getNumber()
         || entryType == DispatchEntryType.DERIVED_BASELINE.getNumber()
+        || entryType == DispatchEntryType.METER_CORRECTION.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
         || entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
@@ -113,6 +117,10 @@ public final class MarketInputs {
     return ladderByRegion.getOrDefault(
         regionIndex,
         RegionLadder.fromPrices(new RegionPrices(regionIndex, defaultPrice, defaultPrice)));
+  }
+
+  List<MeterCorrection> getMeterCorrections() {
+    return meterCorrections;
   }
 
   List<OfflineList> getOfflineLists() {

@@ -27,4 +27,22 @@ public record PeriodFleet(
   public int getBatteryCount() {
     return regionIndexes.length;
   }
+
+  /** Returns -1 for an unknown id. */
+  public int findBatteryIndex(String batteryId) {
+    int low = 0;
+    int high = indexesSortedById.length - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = batteryIds.get(indexesSortedById[middle]).compareTo(batteryId);
+      if (order == 0) {
+        return indexesSortedById[middle];
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
+  }
 }

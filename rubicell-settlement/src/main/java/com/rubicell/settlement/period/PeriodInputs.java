@@ -29,7 +29,8 @@ public record PeriodInputs(
     Attribution attribution,
     Eligibility eligibility,
     MarketInputs market,
-    Optional<AssessmentPlan> assessmentPlan) {
+    Optional<AssessmentPlan> assessmentPlan,
+    MeterCorrections meterCorrections) {
 
   /**
    * Assembles the inputs.
@@ -87,7 +88,8 @@ public record PeriodInputs(
         new Attribution(interval, ruleset.attributionGraceS(), schedules),
         eligibility.get(),
         market,
-        assessmentPlan);
+        assessmentPlan,
+        MeterCorrections.create(market.getMeterCorrections(), interval, fleet));
   }
 
   /**

@@ -29,6 +29,7 @@ public final class ReadingTotals {
   private final PeriodFleet fleet;
   private final Attribution attribution;
   private final Eligibility eligibility;
+  private final MeterCorrections corrections;
   private final int periodSeconds;
   private final CountedReadings countedReadings;
 
@@ -57,7 +58,14 @@ public final class ReadingTotals {
   private record BaselineRuleSnapshot(
       Snapshot totals, WindowSums.Snapshot windowSums, List<EarlyReadings.Batch> earlyBatches) {}
 
+  /** Creates totals of the readings' original values. */
   public ReadingTotals(PeriodInputs inputs) {
+    this(inputs, MeterCorrections.NONE);
+  }
+
+  /** Creates totals of corrected values. They are never encoded. */
+  public ReadingTotals(PeriodInputs inputs, MeterCorrections corrections) {
+    this.corrections = corrections;
     fleet = inputs.fleet();
     attribution = inputs.attribution();
     eligibility = inputs.eligibility();
@@ -145,7 +153,8 @@ public final class ReadingTotals {
   }
 
   /**
-   * Adds the readings of one entry of {@code shard}'s journal.
+   * Adds the readings of one entry of {@code shard}'s journal, and may correct them in {@code
+   * batch}.
    *
    * @param entryIndex orders early batches, and may be 0 for all that earlier revisions had
    * @throws FormatException if a battery is not enrolled in that shard
@@ -159,6 +168,7 @@ public final class ReadingTotals {
       earlyReadings.addBatch(entryIndex, batch.getEarlyPayload());
       return;
     }
+    corrections.correctBatch(batch);
     for (int group = 0; group < batch.getGroupCount(); group++) {
       int end = batch.getGroupEnd(group);
       int offset = batch.getGroupStart(group);
@@ -189,7 +199,7 @@ public final class ReadingTotals {
    * changes that change the class of no reading so far. This instance must not be used afterwards.
    */
   public ReadingTotals transferTo(PeriodInputs laterInputs) {
-    var totals = new ReadingTotals(laterInputs);
+    var totals = new ReadingTotals(laterInputs, corrections);
     retractEarlyReadings();
     totals.adoptReadings(this);
     // A span that is displaced before its start leaves the lines, so they are matched by index.
@@ -203,6 +213,10 @@ public final class ReadingTotals {
       }
     }
     return totals;
+  }
+
+  public MeterCorrections getCorrections() {
+    return corrections;
   }
 
   public long getDuplicateCount() {
@@ -393,7 +407,13 @@ public final class ReadingTotals {
       int battery, int second, int joules, long instructionIndex, boolean isCounted, int sign) {
     if (isCounted) {
       int line = attribution.findLine(fleet.regionIndexes()[battery], instructionIndex);
-      addReading(battery, second, joules, line, selectUnattributedJoules(instructionIndex), sign);
+      addReading(
+          battery,
+          second,
+          corrections.correctEnergy(battery, second, joules),
+          line,
+          selectUnattributedJoules(instructionIndex),
+          sign);
     } else {
       duplicateCount += sign;
     }

@@ -2,6 +2,7 @@ package com.rubicell.settlement.period;
 
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.LondonCalendar;
@@ -117,6 +118,8 @@ public final class StatementBuilder {
   /**
    * Builds the revision that follows {@code previous}.
    *
+   * @param totals those of the corrected readings
+   * @param originalTotals the same instance, unless the period has meter corrections
    * @param batteryTotals the result of {@link ReadingTotals#finishRevision}
    * @param csvSupplier the {@link BatteryTotalsCsv} of {@code totals}, which another thread may
    *     encode meanwhile
@@ -125,6 +128,7 @@ public final class StatementBuilder {
   public static Revision buildRevision(
       Preparation preparation,
       ReadingTotals totals,
+      ReadingTotals originalTotals,
       BatteryTotals batteryTotals,
       Supplier<BatteryTotalsCsv> csvSupplier,
       Statement.SealReference seal,
@@ -133,6 +137,10 @@ public final class StatementBuilder {
       ParallelMapper mapper) {
     PeriodInputs inputs = preparation.inputs();
     var builder = new StatementBuilder(preparation, totals, batteryTotals, mapper);
+    StatementBuilder original =
+        inputs.meterCorrections().isEmpty()
+            ? builder
+            : createBuilder(inputs, originalTotals, mapper);
     List<String> regionIds = inputs.fleet().regionIds();
     List<EncodedRegion> encodedRegions =
         mapper.mapInParallel(
@@ -141,7 +149,7 @@ public final class StatementBuilder {
                 .sorted(Comparator.comparing(regionIds::get))
                 .toList(),
             regionIndex -> {
-              Region region = builder.settleRegion(regionIndex);
+              Region region = builder.settleRegion(regionIndex, original);
               return new EncodedRegion(region, StatementWriter.encodeRegion(region));
             });
     List<Region> regions = encodedRegions.stream().map(EncodedRegion::region).toList();
@@ -183,6 +191,51 @@ public final class StatementBuilder {
     return new Revision(statement, json, Digest.compute(json), batteriesCsv.bytes());
   }
 
+  /** Returns the net of a revision with {@code totals}. */
+  public static long computeNetPence(
+      PeriodInputs inputs, ReadingTotals totals, ParallelMapper mapper) {
+    StatementBuilder builder = createBuilder(inputs, totals, mapper);
+    return ExactSum.sumSaturated(
+        IntStream.range(0, builder.sumsByRegion.length).mapToObj(builder::settleRegion).toList(),
+        Region::netPence);
+  }
+
+  /** A preparation accumulates amounts, so each builder needs its own. */
+  private static StatementBuilder createBuilder(
+      PeriodInputs inputs, ReadingTotals totals, ParallelMapper mapper) {
+    BatteryTotals batteryTotals = totals.finishRevision(inputs.fleet().getBatteryCount());
+    return new StatementBuilder(Preparation.create(inputs), totals, batteryTotals, mapper);
+  }
+
+  /** Also compares a region that has meter corrections with its {@code original} readings. */
+  private Region settleRegion(int regionIndex, StatementBuilder original) {
+    Region region = settleRegion(regionIndex);
+    List<MeterCorrection> corrections = inputs.meterCorrections().listEntries(regionIndex);
+    if (corrections.isEmpty()) {
+      return region;
+    }
+    Region uncorrected = original.settleRegion(regionIndex);
+    return new Region(
+        region.regionId(),
+        region.readingsCounted(),
+        region.readingsExpected(),
+        region.energy(),
+        region.netPence(),
+        region.payAsInstructed(),
+        region.gbBalancing(),
+        region.assessment(),
+        new Statement.CorrectionEffect(
+            corrections.stream()
+                .map(MeterCorrection::proposal)
+                .map(
+                    proposal ->
+                        new Statement.CorrectionReference(
+                            proposal.correctionId(), proposal.computeDigest()))
+                .toList(),
+            Math.subtractExact(region.energy().meteredJ(), uncorrected.energy().meteredJ()),
+            ExactSum.subtractSaturated(region.netPence(), uncorrected.netPence())));
+  }
+
   private Region settleRegion(int region) {
     long ineligibleJoules = totals.getIneligibleJoules(region);
     PayAsInstructedResult payAsInstructed = null;
@@ -214,7 +267,8 @@ public final class StatementBuilder {
         netPence,
         payAsInstructed,
         gbBalancing,
-        inputs.assessmentPlan().map(plan -> summarizeAssessments(plan, region)).orElse(null));
+        inputs.assessmentPlan().map(plan -> summarizeAssessments(plan, region)).orElse(null),
+        null);
   }
 
   private GbBalancingResult settleGbBalancing(Ruleset.GbBalancing ruleset, int region) {

@@ -77,7 +77,8 @@ public record Statement(
       long netPence,
       @Nullable PayAsInstructedResult payAsInstructed,
       @Nullable GbBalancingResult gbBalancing,
-      @Nullable Assessment assessment) {
+      @Nullable Assessment assessment,
+      @Nullable CorrectionEffect meterCorrections) {
     /** Returns whether an instruction was billed, or a reading followed one. */
     public boolean wasInstructed() {
       return energy.attributedJ() != 0
@@ -104,6 +105,13 @@ public record Statement(
       long cappedJ,
       long readingsMissing,
       int offlineBatteries) {}
+
+  /** A region's meter corrections, and its totals less those of the original readings. */
+  public record CorrectionEffect(
+      List<CorrectionReference> corrections, long meteredJ, long netPence) {}
+
+  /** Identifies a meter correction, and the digest of the proposal that was approved. */
+  public record CorrectionReference(String correctionId, Digest sha256) {}
 
   /** A measured baseline, and the Unix seconds in which it was measured. */
   public record BaselineMeasurement(long powerW, long startS, long endS) {}

@@ -148,6 +148,9 @@ public final class StatementWriter {
     if (region.gbBalancing() != null) {
       writeGbBalancing(region.gbBalancing());
     }
+    if (region.meterCorrections() != null) {
+      writeMeterCorrections(region.meterCorrections());
+    }
     writeLong("net_pence", region.netPence());
     if (region.payAsInstructed() != null) {
       writePayAsInstructed(region.payAsInstructed());
@@ -155,6 +158,21 @@ public final class StatementWriter {
     writeLong("readings_counted", region.readingsCounted());
     writeLong("readings_expected", region.readingsExpected());
     writeString("region_id", region.regionId());
+    endContainer('}');
+  }
+
+  private void writeMeterCorrections(Statement.CorrectionEffect effect) {
+    beginObject("meter_corrections");
+    beginArray("corrections");
+    for (Statement.CorrectionReference correction : effect.corrections()) {
+      beginElement();
+      writeString("correction_id", correction.correctionId());
+      writeString("sha256", correction.sha256().toHex());
+      endContainer('}');
+    }
+    endContainer(']');
+    writeLong("metered_j", effect.meteredJ());
+    writeLong("net_pence", effect.netPence());
     endContainer('}');
   }
 

@@ -54,7 +54,7 @@ class LikeDayBaselinesTest implements LikeDayBaselines.Statements {
         "2027-01-05T17:00",
         1,
         new Statement.Region(
-            "north", EXPECTED_COUNT, EXPECTED_COUNT, backdated, 0, null, null, null));
+            "north", EXPECTED_COUNT, EXPECTED_COUNT, backdated, 0, null, null, null, null));
     publishRevision("2027-01-06T17:00", 1, createRegion(1000, 90, 0));
     publishRevision("2027-01-07T17:00", 1, createRegion(9000, 89, 0));
     publishRevision("2027-01-08T17:00", 1, createRegion(9000, 100, 1));
@@ -108,7 +108,7 @@ class LikeDayBaselinesTest implements LikeDayBaselines.Statements {
     publishRevision(
         latestTime,
         LATEST_SEAL,
-        new Statement.Region("north", 0, expectedCount, energy, 0, null, null, null));
+        new Statement.Region("north", 0, expectedCount, energy, 0, null, null, null, null));
     return new LikeDayBaselines(this, parsePeriod(latestTime))
         .deriveBaseline("administrator:test", parsePeriod(time), List.of("new", "north"));
   }
@@ -121,6 +121,7 @@ class LikeDayBaselinesTest implements LikeDayBaselines.Statements {
         EXPECTED_COUNT,
         new Statement.Energy(joules, attributedJoules, joules - attributedJoules, 0, 0L),
         0,
+        null,
         null,
         null,
         null);

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -105,11 +107,12 @@ public class ExplainBundleCommand implements Callable<Integer> {
       var replay = new BundleReplay(directory, Verification.getDefaultThreadCount());
       ReplayedBundle bundle = replay.replayStatement();
       if (bundle.inputs().fleet().batteryIds().contains(batteryId)) {
-        tables.add(new StatementExplanation(replay, bundle, null, null, batteryId).createTable());
+        tables.add(new StatementExplanation(replay, bundle, null, null, batteryId).listReadings());
       }
     }
     return tables.stream()
         .reduce(Table::addRows)
+        .map(table -> table.removeUnusedColumns(StatementExplanation.CORRECTION_COLUMN_COUNT))
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
@@ -123,11 +126,11 @@ public class ExplainBundleCommand implements Callable<Integer> {
       spec.commandLine().getOut().println();
     }
     if (!printsCsv) {
-      explanation
-          .describeAssessment()
-          .ifPresent(
-              assessment -> {
-                printTable(assessment);
+      Stream.of(explanation.describeAssessment(), explanation.describeMeterCorrections())
+          .flatMap(Optional::stream)
+          .forEach(
+              description -> {
+                printTable(description);
                 spec.commandLine().getOut().println();
               });
     }

@@ -1,11 +1,14 @@
 package com.rubicell.verifier.command;
 
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.Money;
 import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionInstruction;
 import com.rubicell.settlement.period.CountedReadings;
+import com.rubicell.settlement.period.MeterCorrections;
 import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.statement.GbBalancingResult;
@@ -32,11 +35,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables that lead from a reproduced statement to its instructions, batteries and readings. */
 final class StatementExplanation {
+  /** The last columns of {@link #listReadings}, which only a corrected reading needs. */
+  static final int CORRECTION_COLUMN_COUNT = 2;
+
   private static final int ANY = -1;
 
   private final BundleReplay replay;
   private final ReplayedBundle bundle;
   private final PeriodFleet fleet;
+  private final MeterCorrections corrections;
   private final Map<Long, String> instructionIdByIndex = new HashMap<>();
   private final int selectedRegion;
   private final int selectedBattery;
@@ -48,6 +55,7 @@ final class StatementExplanation {
       int battery,
       int secondOffset,
       int joules,
+      int originalJoules,
       long instructionIndex,
       boolean yields) {}
 
@@ -63,6 +71,7 @@ final class StatementExplanation {
     this.replay = replay;
     this.bundle = bundle;
     fleet = bundle.inputs().fleet();
+    corrections = bundle.inputs().meterCorrections();
     long instructionIndex = ANY;
     for (int region = 0; region < fleet.regionIds().size(); region++) {
       for (RegionInstruction instruction : listInstructions(bundle.inputs(), region)) {
@@ -81,7 +90,7 @@ final class StatementExplanation {
   /** Returns the table of the most specific id that is selected. */
   Table createTable() {
     if (selectedBattery != ANY) {
-      return listReadings();
+      return listReadings().removeUnusedColumns(CORRECTION_COLUMN_COUNT);
     }
     if (selectedInstruction != ANY) {
       return listBatteries();
@@ -247,6 +256,33 @@ final class StatementExplanation {
     return Optional.of(table);
   }
 
+  /** Lists the meter corrections of the selected region, or of all, with that region's change. */
+  Optional<Table> describeMeterCorrections() {
+    var table =
+        new Table(
+            "region_id",
+            "meter_correction",
+            "proposed_by",
+            "approved_by",
+            "region_change_pence",
+            "reason");
+    for (Region region : bundle.statement().regions()) {
+      int regionIndex = fleet.regionIds().indexOf(region.regionId());
+      if (region.meterCorrections() != null && isSelected(selectedRegion, regionIndex)) {
+        for (MeterCorrection entry : corrections.listEntries(regionIndex)) {
+          table.addRow(
+              region.regionId(),
+              entry.proposal().correctionId(),
+              Fields.removeControlCharacters(entry.proposal().caller()),
+              Fields.removeControlCharacters(entry.caller()),
+              region.meterCorrections().netPence(),
+              Fields.removeControlCharacters(entry.proposal().reason()));
+        }
+      }
+    }
+    return Optional.of(table).filter(Table::hasRows);
+  }
+
   private Region findSelectedRegion() {
     String regionId = fleet.regionIds().get(selectedRegion);
     return bundle.statement().regions().stream()
@@ -318,7 +354,7 @@ final class StatementExplanation {
   }
 
   /** Lists the selected battery's readings by time, each duplicate after the one that counted. */
-  private Table listReadings() {
+  Table listReadings() {
     var readings = new ArrayList<ClassifiedReading>();
     readSelectedReadings(readings::add);
     readings.sort(Comparator.comparingInt(classified -> classified.reading().secondOffset()));
@@ -331,7 +367,9 @@ final class StatementExplanation {
             "instruction_index",
             "journal",
             "entry_index",
-            "offset");
+            "offset",
+            "original_j",
+            "correction_id");
     for (ClassifiedReading classified : readings) {
       Reading reading = classified.reading();
       table.addRow(
@@ -342,7 +380,9 @@ final class StatementExplanation {
           reading.instructionIndex(),
           reading.entry().journalId(),
           reading.entry().index(),
-          reading.offset());
+          reading.offset(),
+          reading.originalJoules(),
+          corrections.findCorrectionId(reading.battery(), reading.secondOffset()));
     }
     return table;
   }
@@ -391,6 +431,8 @@ final class StatementExplanation {
                     offset,
                     battery,
                     batch.getSecondOffsets()[offset],
+                    corrections.correctEnergy(
+                        battery, batch.getSecondOffsets()[offset], batch.getEnergyJoules()[offset]),
                     batch.getEnergyJoules()[offset],
                     instructionIndex,
                     batch.isEarly() && bundle.inputs().ruleset().hasBaselineRule()));

@@ -3,6 +3,7 @@ package com.rubicell.verifier.command;
 import com.rubicell.model.csv.CsvWriter;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Rows that are printed as CSV or in aligned columns. */
@@ -22,6 +23,21 @@ final class Table {
   Table addRows(Table other) {
     rows.addAll(other.rows);
     return this;
+  }
+
+  /** Returns this table without its last columns, if the very last is empty in every row. */
+  Table removeUnusedColumns(int columnCount) {
+    if (rows.stream().anyMatch(row -> !row[header.size() - 1].equals(""))) {
+      return this;
+    }
+    int keptCount = header.size() - columnCount;
+    var table = new Table(header.subList(0, keptCount).toArray(String[]::new));
+    rows.forEach(row -> table.addRow(Arrays.copyOf(row, keptCount)));
+    return table;
+  }
+
+  boolean hasRows() {
+    return !rows.isEmpty();
   }
 
   void printCsv(PrintWriter output) {

@@ -1,6 +1,7 @@
 package com.rubicell.verifier.command;
 
 import com.rubicell.attestation.AttestationException;
+import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Money;
 import com.rubicell.settlement.statement.CanonicalJson;
@@ -160,7 +161,7 @@ public record Verification(
     Statement statement = bundle.statement();
     return String.format(
         Locale.ROOT,
-        "OK period %s (%s number %s) revision %s: net %s, %s of %s readings, sha256 %s",
+        "OK period %s (%s number %s) revision %s: net %s, %s of %s readings, sha256 %s%s",
         statement.period(),
         statement.settlementDate(),
         statement.settlementPeriod(),
@@ -168,7 +169,17 @@ public record Verification(
         Money.formatPence(statement.netPence()),
         statement.readings().counted(),
         statement.readings().expected(),
-        bundle.claims().getLast().statementDigest());
+        bundle.claims().getLast().statementDigest(),
+        formatMeterCorrections(bundle));
+  }
+
+  private static String formatMeterCorrections(ReplayedBundle bundle) {
+    var text = new StringBuilder();
+    for (MeterCorrection entry : bundle.inputs().meterCorrections().getEntries()) {
+      text.append(", meter correction ").append(entry.proposal().correctionId());
+      text.append(' ').append(entry.proposal().computeDigest());
+    }
+    return text.toString();
   }
 
   private static void printJson(PrintWriter output, Object report) {

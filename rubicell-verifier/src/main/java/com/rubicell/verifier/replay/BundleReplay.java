@@ -3,11 +3,17 @@ package com.rubicell.verifier.replay;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
+import com.rubicell.settlement.period.MeterCorrections;
+import com.rubicell.settlement.period.PeriodInputs;
+import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
+import com.rubicell.settlement.period.StatementBuilder;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealFiles;
@@ -138,6 +144,19 @@ public final class BundleReplay {
             result.inputs().interval(),
             registryEntries.get().getRegistry(),
             dispatch.closingInputs()));
+  }
+
+  /** Returns the net that the revision would have if {@code proposal} were approved. */
+  public long previewNetPence(ReplayedBundle bundle, MeterCorrectionProposal proposal) {
+    PeriodInputs inputs = bundle.inputs();
+    var entries = new ArrayList<>(inputs.meterCorrections().getEntries());
+    entries.add(new MeterCorrection("operator:preview", inputs.interval().period(), proposal));
+    ReadingTotals totals =
+        new ReadingSummer(source, inputs)
+            .sumReadings(
+                bundle.statement().ranges(),
+                MeterCorrections.create(entries, inputs.interval(), inputs.fleet()));
+    return StatementBuilder.computeNetPence(inputs, totals, source.getWorkers());
   }
 
   /** Passes the entries without a period of the dispatch range that closed the period, in order. */

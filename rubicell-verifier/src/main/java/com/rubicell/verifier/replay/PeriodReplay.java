@@ -4,12 +4,13 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotals;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.period.MarketInputs;
+import com.rubicell.settlement.period.MeterCorrections;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
@@ -19,28 +20,21 @@ import com.rubicell.settlement.statement.Statement.SealReference;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;
-import com.rubicell.verifier.bundle.VerificationException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Computes the revisions of one period. Settlers continue from a saved state, and the verifier
  * starts from revision 0, so both run the same steps.
  */
 record PeriodReplay(JournalSource source, long period, CarriedInputs closingInputs) {
-  /** With fewer, a worker's own totals cost more to allocate and merge than it saves. */
-  private static final int MIN_CHUNKS_PER_WORKER = 2;
-
   /** All that the next revision needs from the earlier ranges. */
   record SavedState(Revision.Summary summary, List<Entry> marketEntries, byte[] readingTotals) {}
 
@@ -60,13 +54,16 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
   /**
    * The revision that a correction follows.
    *
-   * @param totalsFactory returns its totals for the correction's inputs. It is called once.
+   * @param totalsFactory returns the totals of its original readings, for the correction's inputs.
+   *     It is called once.
+   * @param correctedTotals those of its corrected readings, if it has any and they are in memory
    */
   record Previous(
       Revision.Summary summary,
       List<Entry> marketEntries,
       int batteryCount,
-      Function<PeriodInputs, ReadingTotals> totalsFactory) {}
+      Function<PeriodInputs, ReadingTotals> totalsFactory,
+      Optional<ReadingTotals> correctedTotals) {}
 
   /**
    * What a revision adds to the previous one.
@@ -86,6 +83,7 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       PeriodInputs inputs,
       List<Entry> marketEntries,
       ReadingTotals totals,
+      Optional<ReadingTotals> correctedTotals,
       BatteryTotals batteryTotals,
       Additions additions) {
     SavedState saveState() {
@@ -98,7 +96,8 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
           revision.createSummary(),
           marketEntries,
           inputs.fleet().getBatteryCount(),
-          totals::transferTo);
+          totals::transferTo,
+          correctedTotals);
     }
   }
 
@@ -163,6 +162,9 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               .getWorkers()
               .selectPool(inputs.countLines())
               .startTask(() -> StatementBuilder.Preparation.create(inputs));
+      var summer = new ReadingSummer(source, inputs);
+      Optional<ReadingTotals> previousCorrected =
+          previous.flatMap(state -> restoreCorrectedTotals(state, summer));
       var additions =
           new Additions(
               ranges,
@@ -170,15 +172,27 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               newMarketEntries,
               readingsBySeal.stream().flatMap(List::stream).toList(),
               previous
-                  .map(state -> totals.finishRevision(state.batteryCount()))
+                  .map(
+                      state ->
+                          previousCorrected.orElse(totals).finishRevision(state.batteryCount()))
                   .orElse(BatteryTotals.EMPTY));
       Map<Integer, Long> summedIndexByJournal =
           validPartial.map(PartialTotals::lastIndexByJournal).orElse(Map.of());
+      MeterCorrections corrections = inputs.meterCorrections();
+      List<JournalRange> previousRanges =
+          previous.map(state -> state.summary().ranges()).orElse(List.of());
+      Optional<ReadingTotals> corrected =
+          corrections.isEmpty()
+              ? Optional.empty()
+              : previousCorrected
+                  .filter(sums -> sums.getCorrections().hasSameEffect(corrections))
+                  .or(() -> Optional.of(summer.sumReadings(previousRanges, corrections)));
       for (List<PayloadChunk> chunks : readingsBySeal) {
-        addReadings(skipEntries(chunks, summedIndexByJournal), inputs, totals);
+        summer.addReadings(skipEntries(chunks, summedIndexByJournal), totals);
+        corrected.ifPresent(sums -> summer.addReadings(chunks, sums));
       }
       int batteryCount = inputs.fleet().getBatteryCount();
-      BatteryTotals batteryTotals = totals.finishRevision(batteryCount);
+      BatteryTotals batteryTotals = corrected.orElse(totals).finishRevision(batteryCount);
       Supplier<BatteryTotalsCsv> csv =
           source
               .getWorkers()
@@ -187,6 +201,7 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       Revision revision =
           StatementBuilder.buildRevision(
               preparation.get(),
+              corrected.orElse(totals),
               totals,
               batteryTotals,
               csv,
@@ -194,10 +209,33 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
               ranges,
               previous.map(Previous::summary),
               source.getWorkers().selectPool(Math.max(inputs.countLines(), batteryCount)));
-      return new Result(revision, inputs, marketEntries, totals, batteryTotals, additions);
+      return new Result(
+          revision, inputs, marketEntries, totals, corrected, batteryTotals, additions);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw yieldingSeal.createError("period " + period + " cannot be settled: " + e.getMessage());
     }
+  }
+
+  /** Only the totals of the original readings are saved, so a settler sums these again. */
+  private static Optional<ReadingTotals> restoreCorrectedTotals(
+      Previous previous, ReadingSummer summer) {
+    PeriodInputs inputs = summer.inputs();
+    if (previous.correctedTotals().isPresent()) {
+      return previous.correctedTotals().map(totals -> totals.transferTo(inputs));
+    }
+    long entryCount =
+        previous.marketEntries().stream()
+            .filter(
+                entry -> entry.header().type() == DispatchEntryType.METER_CORRECTION.getNumber())
+            .count();
+    MeterCorrections corrections =
+        MeterCorrections.create(
+            inputs.meterCorrections().getEntries().stream().limit(entryCount).toList(),
+            inputs.interval(),
+            inputs.fleet());
+    return corrections.isEmpty()
+        ? Optional.empty()
+        : Optional.of(summer.sumReadings(previous.summary().ranges(), corrections));
   }
 
   static void addMarketEntries(
@@ -228,79 +266,5 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       }
     }
     return remaining;
-  }
-
-  private void addReadings(List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals) {
-    int workerCount =
-        Math.min(source.getWorkers().threadCount(), chunks.size() / MIN_CHUNKS_PER_WORKER);
-    if (workerCount < 2 || !addInAnyOrder(interleaveFiles(chunks), inputs, totals, workerCount)) {
-      var batch = new ReadingBatch();
-      chunks.forEach(chunk -> addChunk(chunk, batch, totals));
-    }
-  }
-
-  /**
-   * Orders the chunks by their relative position in their file. Consecutive ones then cover a few
-   * seconds of the whole fleet, so each block of a worker's counted readings is filled and few are
-   * merged.
-   */
-  private static List<PayloadChunk> interleaveFiles(List<PayloadChunk> chunks) {
-    var lastOffsetByPath = new HashMap<String, Long>();
-    for (PayloadChunk chunk : chunks) {
-      lastOffsetByPath.put(chunk.path(), chunk.fileOffset());
-    }
-    var interleaved = new ArrayList<>(chunks);
-    interleaved.sort(
-        Comparator.comparingDouble(
-            chunk -> chunk.fileOffset() / (lastOffsetByPath.getOrDefault(chunk.path(), 0L) + 1.0)));
-    return interleaved;
-  }
-
-  /**
-   * Sums the chunks in parallel. Only a duplicate or an invalid entry makes their order matter, and
-   * a metering leader journals neither. If there is one, this returns false and leaves {@code
-   * totals} unchanged.
-   */
-  private boolean addInAnyOrder(
-      List<PayloadChunk> chunks, PeriodInputs inputs, ReadingTotals totals, int workerCount) {
-    var ranges = new WorkStealingRanges(chunks.size(), workerCount);
-    List<ReadingTotals> parts;
-    try {
-      parts =
-          source
-              .getWorkers()
-              .mapInParallel(
-                  IntStream.range(0, workerCount).boxed().toList(),
-                  worker -> {
-                    var part = new ReadingTotals(inputs);
-                    var batch = new ReadingBatch();
-                    for (int index = ranges.claimIndex(worker);
-                        index != WorkStealingRanges.NO_INDEX;
-                        index = ranges.claimIndex(worker)) {
-                      addChunk(chunks.get(index), batch, part);
-                    }
-                    return part;
-                  });
-    } catch (VerificationException _) {
-      return false;
-    }
-    ReadingTotals merged = parts.getFirst();
-    for (ReadingTotals part : parts.subList(1, parts.size())) {
-      if (!merged.merge(part)) {
-        return false;
-      }
-    }
-    return merged.getDuplicateCount() == 0 && totals.merge(merged);
-  }
-
-  private void addChunk(PayloadChunk chunk, ReadingBatch batch, ReadingTotals totals) {
-    source
-        .getReader()
-        .readPayloads(
-            chunk,
-            (header, buffer) -> {
-              batch.decode(buffer, 0, header.payloadLength(), closingInputs.periodSeconds());
-              totals.addBatch(header.journalId() - JournalIds.forShard(0), header.index(), batch);
-            });
   }
 }

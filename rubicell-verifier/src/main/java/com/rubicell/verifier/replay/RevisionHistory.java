@@ -10,6 +10,7 @@ import com.rubicell.verifier.replay.StoredRevision.ReadingsFile;
 import com.rubicell.verifier.replay.StoredRevision.Whole;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -90,6 +91,7 @@ record RevisionHistory(long baseSeal, Whole base, List<Incremental> corrections)
                 file.path(), bytes -> file.addBatches(bytes, inputs.interval().seconds(), totals));
           }
           return totals;
-        });
+        },
+        Optional.empty());
   }
 }

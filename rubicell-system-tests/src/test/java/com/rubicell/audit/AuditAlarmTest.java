@@ -9,7 +9,9 @@ import com.rubicell.audit.SyntheticPublisher.AuditResult;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.market.LikeDayBaselines;
 import com.rubicell.vectors.SyntheticJournals;
@@ -21,12 +23,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One home exports 1 kW. A measured baseline is used in the period after its measurement. */
-class BaselineAlarmTest {
+class AuditAlarmTest {
   private static final long START_SECOND = PERIOD * 1800;
 
   private final SyntheticPublisher publisher;
 
-  BaselineAlarmTest(@TempDir Path root) throws IOException {
+  AuditAlarmTest(@TempDir Path root) throws IOException {
     publisher = new SyntheticPublisher(root, Ruleset.createDefault(4, 60));
   }
 
@@ -107,6 +109,28 @@ class BaselineAlarmTest {
         result.output().lines().filter(line -> line.startsWith("ALARM")).toList());
     assertEquals(1, publisher.runAudit().exitCode());
     assertEquals(0, publisher.runAudit("--accept-baseline=" + period).exitCode());
+  }
+
+  @Test
+  void raisesOneAlarmForAMeterCorrectionUntilItsDigestIsAccepted() throws IOException {
+    publishMeasurement(1000);
+    assertEquals(0, publisher.runAudit().exitCode());
+    var rows =
+        List.of(
+            new MeterCorrectionProposal.Row("battery-0", START_SECOND, START_SECOND + 3600, 0, 5));
+    publisher.journals.appendMeterCorrection(PERIOD, "c1", rows);
+    Digest digest =
+        publisher.journals.appendMeterCorrection(PERIOD + 1, "c1", rows).computeDigest();
+    publisher.publishPeriods(PERIOD + 2);
+
+    AuditResult result = publisher.runAudit();
+
+    assertEquals(
+        1,
+        result.output().lines().filter(line -> line.startsWith("ALARM correction: ")).count(),
+        result.output());
+    assertEquals(1, publisher.runAudit("--accept-correction=" + Digest.ZERO).exitCode());
+    assertEquals(0, publisher.runAudit("--accept-correction=" + digest).exitCode());
   }
 
   private void publishMeasurement(long watts) throws IOException {

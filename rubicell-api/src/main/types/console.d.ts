@@ -72,6 +72,18 @@ interface Span {
 type Booking = InstructionReference & Span & { peak_power_w: number; missing_wh: number };
 type EnergyDeficit = InstructionReference & { region_id: string; missing_wh: number };
 
+interface Restriction {
+  restriction_id: string;
+  zone_id: string | null;
+  battery_ids: string[];
+  start_at: string;
+  end_at: string;
+  max_export_w: number | null;
+  max_import_w: number | null;
+  reserve_wh: number | null;
+  state: "scheduled" | "starting" | "in_force" | "ended";
+}
+
 type Notice = { index: number; time: string } & (
   | ({ event: "displaced"; caused_by: string } & InstructionReference & Span)
   | ({ event: "at_risk"; caused_by: string } & EnergyDeficit)

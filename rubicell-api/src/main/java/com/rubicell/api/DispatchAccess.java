@@ -7,6 +7,7 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.dispatch.request.RestrictionsAdded;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.protocol.Environment;
 import com.rubicell.transport.ApiHeaders;
@@ -189,8 +190,8 @@ public final class DispatchAccess {
                 request.sendJson(200, json);
               }
             }
-            case MarketImport _ ->
-                throw new IllegalStateException("market values need fetchResult");
+            case MarketImport _, RestrictionsAdded _ ->
+                throw new IllegalStateException("market values and restrictions need fetchResult");
             case DispatchReply.Imported imported -> {
               int keptCount = imported.rowCount() - imported.enrolledCount();
               if (keptCount > 0 && request.findParameter("enrolled_from").isPresent()) {

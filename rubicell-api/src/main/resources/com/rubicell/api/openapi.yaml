@@ -98,7 +98,7 @@ paths:
                   events:
                     type: array
                     items:
-                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/UnsentEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}]
+                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/UnsentEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}, {$ref: "#/components/schemas/RestrictionEvent"}]
         "410": {$ref: "#/components/responses/Problem", description: "Some events after that position are no longer retained, or a restore may have lost events."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
@@ -202,7 +202,7 @@ paths:
       operationId: getChangeVersion
       summary: The version that an administrative change expects
       description: >-
-        Send it as the header rubicell-expected-version of a change to the fleet, rulesets or market values.
+        Send it as the header rubicell-expected-version of a change to the fleet, restrictions, rulesets or market values.
         The change is then refused with 412 version_conflict if a conflicting one that was requested later has run, or the leader has changed.
       x-roles: [operator, administrator, viewer, auditor]
       responses:
@@ -245,6 +245,93 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/BatteryIds"}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restrictions:
+    get:
+      operationId: listRestrictions
+      summary: Restrictions in order of their ids
+      description: At most one of zone_id, battery_id and region_id may be given.
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: zone_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: battery_id, in: query, description: Selects the restrictions of the battery and of its zone., schema: {$ref: "#/components/schemas/Id"}}
+        - {name: region_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: include_ended, in: query, description: Whether to list those that ended in the last 24 hours., schema: {type: boolean, default: false}}
+        - {name: after, in: query, description: The previous next_after., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: A page, which may be short or empty although more follow.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, next_after, restrictions]
+                properties:
+                  time: {type: string, format: date-time}
+                  next_after: {type: [string, "null"], description: Null on the last page.}
+                  restrictions: {type: array, items: {$ref: "#/components/schemas/Restriction"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addRestriction
+      summary: Add a network limit, an opt-out or a reserve
+      description: It needs zone_id or battery_ids, and at least one of max_export_w, max_import_w and reserve_wh. A repeat changes nothing.
+      x-roles: [administrator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [restriction_id, end_at]
+              properties:
+                restriction_id: {$ref: "#/components/schemas/Id"}
+                zone_id: {$ref: "#/components/schemas/Id"}
+                battery_ids: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Id"}}
+                start_at: {type: string, format: date-time, description: "Without it, the restriction starts now."}
+                end_at: {type: string, format: date-time}
+                max_export_w: {type: integer, minimum: 0, maximum: 1000000000, description: "The limit of the zone's total, or of each battery."}
+                max_import_w: {type: integer, minimum: 0, maximum: 1000000000, description: "The same for import, as a magnitude. Two limits of 0 release the batteries."}
+                reserve_wh: {type: integer, minimum: 0, maximum: 1000000000, description: The energy that each battery keeps.}
+      responses:
+        "200": {$ref: "#/components/responses/RestrictionsAdded"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restrictions/import:
+    post:
+      operationId: importRestrictions
+      summary: Add all the restrictions of a CSV file, or none
+      x-roles: [administrator]
+      requestBody: {$ref: "#/components/requestBodies/Csv"}
+      responses:
+        "200": {$ref: "#/components/responses/RestrictionsAdded"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restrictions/end:
+    post:
+      operationId: endRestrictions
+      summary: End restrictions now, or withdraw them before they start
+      x-roles: [administrator]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [restriction_ids]
+              properties:
+                restriction_ids: {type: array, minItems: 1, maxItems: 50000, items: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restrictions/{id}:
+    get:
+      operationId: getRestriction
+      summary: One restriction, until 24 hours after its end
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: The restriction.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Restriction"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/console-links:
     post:
@@ -630,6 +717,9 @@ components:
     MarketImport:
       description: What the import changed and what it refused.
       content: {application/json: {schema: {$ref: "#/components/schemas/MarketImport"}}}
+    RestrictionsAdded:
+      description: Every restriction is journaled, and the newest setpoints obey it.
+      content: {application/json: {schema: {$ref: "#/components/schemas/RestrictionsAdded"}}}
     RulesetChange:
       description: The change is journaled.
       content: {application/json: {schema: {$ref: "#/components/schemas/RulesetChange"}}}
@@ -887,7 +977,7 @@ components:
       required: [event, index, time, caused_by, instruction_index, region_id, missing_wh]
       properties:
         event: {enum: [at_risk]}
-        index: {type: integer, format: int64, description: The index of the outcome that caused it.}
+        index: {type: integer, format: int64, description: The index of the outcome or the restrictions that caused it.}
         time: {type: string, format: date-time}
         caused_by: {$ref: "#/components/schemas/Id"}
         instruction_id: {$ref: "#/components/schemas/Id"}
@@ -906,6 +996,49 @@ components:
         first_period: {type: integer, format: int64}
         last_period: {type: integer, format: int64}
         missing_shards: {type: array, items: {type: integer}}
+    RestrictionEvent:
+      type: object
+      required: [event, index, time, restriction_count, restrictions]
+      properties:
+        event: {enum: [restrictions_added, restrictions_ended]}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        restriction_count: {type: integer}
+        restrictions: {type: array, description: "The first 100, each with its first three batteries.", items: {$ref: "#/components/schemas/Restriction"}}
+    Restriction:
+      type: object
+      required: [restriction_id, battery_ids, battery_count, start_at, end_at, state, caller, index]
+      properties:
+        restriction_id: {$ref: "#/components/schemas/Id"}
+        zone_id: {type: [string, "null"]}
+        battery_ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        battery_count: {type: integer, description: The number of batteries that it names by id.}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time, description: "Its own end, or the time at which it was ended."}
+        max_export_w: {type: [integer, "null"]}
+        max_import_w: {type: [integer, "null"]}
+        reserve_wh: {type: [integer, "null"]}
+        guaranteed_from: {type: [string, "null"], format: date-time, description: Null until its addition can be answered.}
+        state: {enum: [scheduled, starting, in_force, ended], description: It is starting from start_at until guaranteed_from.}
+        caller: {type: string}
+        index: {type: integer, format: int64}
+    RestrictionsAdded:
+      type: object
+      required: [index, added_count, restrictions, at_risk]
+      properties:
+        index: {type: integer, format: int64}
+        added_count: {type: integer, description: Those that no earlier request had added.}
+        restrictions:
+          type: array
+          items:
+            type: object
+            required: [restriction_id, guaranteed_from]
+            properties:
+              restriction_id: {$ref: "#/components/schemas/Id"}
+              guaranteed_from: {type: string, format: date-time, description: The time from which batteries are sure to obey it.}
+        at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}}
+        ignored_columns: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}}
     StatementEvent:
       type: object
       required: [event, index, time, period, revision, sha256]

@@ -57,6 +57,15 @@ final class DispatchPrinter {
       case "unconfirmed" ->
           printInstructions(event, " ended without confirmation from any battery");
       case "partly_unsent" -> printInstructions(event, " reached these regions late or never: ");
+      case "restrictions_added", "restrictions_ended" ->
+          System.out.println(
+              event.path("event").asText().replace('_', ' ')
+                  + " at index "
+                  + event.get("index")
+                  + ": "
+                  + event.get("restriction_count")
+                  + ", starting with "
+                  + event.path("restrictions").path(0).path("restriction_id").asText());
       case "statement" ->
           System.out.println(
               "statement of period "

@@ -40,6 +40,7 @@ public final class Main {
           "console",
           "dispatch",
           "fleet",
+          "restriction",
           "ruleset",
           "market",
           "reading",

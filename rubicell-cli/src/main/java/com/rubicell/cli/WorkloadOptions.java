@@ -6,6 +6,7 @@ import com.rubicell.loadtest.workload.GeneratorOptions;
 import com.rubicell.loadtest.workload.NamedWorkload;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.loadtest.workload.WorkloadDirectory;
+import com.rubicell.loadtest.workload.ZoneGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,13 @@ final class WorkloadOptions {
       paramLabel = "N",
       description = "The regions of a named workload, at most one for 50 batteries (default: 40).")
   private int regionCount = GeneratorOptions.DEFAULT_REGION_COUNT;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description =
+          "The network zones of a named workload, at least one for each region (default: none).")
+  private int zoneCount;
 
   @Option(
       names = "--instructions-per-minute",
@@ -100,18 +108,20 @@ final class WorkloadOptions {
     Optional<NamedWorkload> named = NamedWorkload.findByLabel(name);
     if (named.isPresent()) {
       int batteryCount = (int) Math.rint(scale * GeneratorOptions.FULL_BATTERY_COUNT);
-      return named
-          .get()
-          .generateWorkload(
-              shapeOptions.overrideDefaults(
-                  named
-                      .get()
-                      .createOptions(
-                          batteryCount,
-                          instructionsPerMinute,
-                          durationSeconds.orElse(named.get().getDefaultDurationSeconds()),
-                          seed)
-                      .withRegionCount(regionCount)));
+      Workload workload =
+          named
+              .get()
+              .generateWorkload(
+                  shapeOptions.overrideDefaults(
+                      named
+                          .get()
+                          .createOptions(
+                              batteryCount,
+                              instructionsPerMinute,
+                              durationSeconds.orElse(named.get().getDefaultDurationSeconds()),
+                              seed)
+                          .withRegionCount(regionCount)));
+      return ZoneGenerator.assignZones(workload, zoneCount, seed);
     }
     if (!Files.isDirectory(Path.of(name))) {
       throw new IllegalArgumentException(

@@ -8,6 +8,9 @@ import com.rubicell.dispatch.request.DispatchReply.Ticket;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.protocol.RevocationList;
@@ -94,6 +97,9 @@ final class CallPreconditions {
           List.of(ImportPlan.describeSubject(append.entry()));
       case DispatchRequest.ImportMarketValues values ->
           List.of(ImportPlan.describeSubject(values.proposal()));
+      case Append(RestrictionAddition addition) ->
+          addition.restrictions().stream().map(Restriction::restrictionId).toList();
+      case Append(RestrictionEnd end) -> end.restrictionIds();
       default -> List.of();
     };
   }

@@ -15,6 +15,7 @@ import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.dispatch.request.DispatchRequest.ImportMarketValues;
 import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.dispatch.restriction.RestrictionCommands;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -29,6 +30,8 @@ import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RefusedAttempts;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
@@ -73,6 +76,7 @@ final class CommandProcessor {
   private final ClusterSettings settings;
   private final MarketLeader market;
   private final RulesetPlanner rulesets;
+  private final RestrictionCommands restrictions;
   private final ArrayDeque<Item> queue = new ArrayDeque<>();
 
   /** Fleet commands that wait for the end of an import. */
@@ -99,6 +103,9 @@ final class CommandProcessor {
     this.log = log;
     this.state = state;
     this.settings = settings;
+    restrictions =
+        new RestrictionCommands(
+            log, state, (entry, task) -> appendEntry(entry, log.getTimeMillis(), _ -> task.run()));
   }
 
   /**
@@ -203,6 +210,9 @@ final class CommandProcessor {
               decision,
               timeMillis,
               () -> state.getMeterCorrections().checkDecision(decision));
+      case Append(RestrictionAddition addition) ->
+          restrictions.addRestrictions(addition, item.responder());
+      case Append(RestrictionEnd end) -> restrictions.endRestrictions(end, item.responder());
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
   }
@@ -319,6 +329,8 @@ final class CommandProcessor {
           MeterCorrectionProposal _,
           MeterCorrectionDecision _,
           FleetImportPart _,
+          RestrictionAddition _,
+          RestrictionEnd _,
           RefusedAttempts _ ->
           role == NodeRole.API;
       case StatementDigest _ -> role == NodeRole.SETTLER;

@@ -13,6 +13,7 @@ import com.rubicell.dispatch.market.MarketLedger;
 import com.rubicell.dispatch.market.MeterCorrectionLedger;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.IdTable;
+import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.dispatch.split.ChargeLedger;
@@ -48,6 +49,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
   private ImportLedger imports = new ImportLedger(ImportLedger.Snapshot.EMPTY);
   private WearLedger wear = new WearLedger(WearLedger.Snapshot.EMPTY);
   private ChargeLedger charges = new ChargeLedger(List.of());
+  private RestrictionLedger restrictions =
+      new RestrictionLedger(fleet, RestrictionLedger.Snapshot.EMPTY);
   private MarketLedger market;
   private MeterCorrectionLedger meterCorrections;
 
@@ -62,7 +65,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
       @Since(2) WearLedger.Snapshot wear,
       @Since(3) Optional<UnsentInstructions.Snapshot> unsent,
       @Since(6) List<MeterCorrectionLedger.Correction> meterCorrections,
-      @Since(6) List<ChargeLedger.RegionEstimate> charges) {}
+      @Since(6) List<ChargeLedger.RegionEstimate> charges,
+      @Since(6) RestrictionLedger.Snapshot restrictions) {}
 
   public DispatchState(ClusterSettings settings) {
     periodMillis = settings.periodSeconds() * 1000L;
@@ -85,12 +89,14 @@ public final class DispatchState implements DeliveryHost, SealContext {
         wear.captureSnapshot(),
         Optional.of(unsent.captureSnapshot()),
         meterCorrections.captureSnapshot(),
-        charges.captureSnapshot());
+        charges.captureSnapshot(),
+        restrictions.captureSnapshot());
   }
 
   /** Replaces every part, so callers must not keep references to the parts. */
   public void restoreSnapshot(Snapshot snapshot) {
     fleet = new Fleet(snapshot.fleet());
+    restrictions = new RestrictionLedger(fleet, snapshot.restrictions());
     schedule = new Schedule(snapshot.schedule());
     events = new EventStore(snapshot.events());
     if (snapshot.schedule().lacksSpans()) {
@@ -148,6 +154,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   public Fleet getFleet() {
     return fleet;
+  }
+
+  public RestrictionLedger getRestrictions() {
+    return restrictions;
   }
 
   public Schedule getSchedule() {

@@ -52,6 +52,11 @@ public final class LeaderLog {
     return appliedIndex;
   }
 
+  /** Returns the index of the last entry that was appended. */
+  public long getLastIndex() {
+    return journal.getNextIndex() - 1;
+  }
+
   /** Returns the journal time of this leadership's last instruction, or 0. */
   long getLastInstructionMillis() {
     return lastInstructionMillis;

@@ -11,6 +11,7 @@ import com.rubicell.api.route.FleetRoutes;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.MarketRoutes;
 import com.rubicell.api.route.MeterCorrectionRoutes;
+import com.rubicell.api.route.RestrictionRoutes;
 import com.rubicell.api.route.RulesetRoutes;
 import com.rubicell.api.route.StatementRoutes;
 import com.rubicell.consensus.LeaderTracker;
@@ -74,6 +75,7 @@ public final class ApiNode {
               console.registerLinkRoute(router);
               instructionRoutes.register(router);
               new FleetRoutes(access).register(router);
+              new RestrictionRoutes(access).register(router);
               AdministrationRoutes.register(router, access, context);
               statementRoutes.register(router);
               new MeterCorrectionRoutes(access).register(router);

@@ -9,7 +9,8 @@ import java.util.List;
  * details.
  */
 enum Scenario {
-  RANDOM_FAULTS(14),
+  RANDOM_FAULTS(12),
+  RESTRICTIONS(2),
   RESTORE(1),
   HELD_FAULT(3),
   LONG_OUTAGE(1),
@@ -27,7 +28,7 @@ enum Scenario {
   }
 
   boolean checksLiveness() {
-    return this != RANDOM_FAULTS && this != RESTORE;
+    return this != RANDOM_FAULTS && this != RESTRICTIONS && this != RESTORE;
   }
 
   static Scenario forSeed(long seed) {

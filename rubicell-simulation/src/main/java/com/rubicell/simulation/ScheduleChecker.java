@@ -10,6 +10,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.ArrayList;
@@ -82,6 +83,7 @@ final class ScheduleChecker {
   }
 
   private final RunContext context;
+  private final Set<Long> restrictionStarts = new HashSet<>();
   private final Map<Integer, ModelRegion> regions = new TreeMap<>();
   private final Map<Long, Set<Loss>> lossesByEntry = new HashMap<>();
   private long term;
@@ -140,6 +142,10 @@ final class ScheduleChecker {
               entry.isCease() ? Long.MAX_VALUE : entry.instruction().getEndMillis());
       case Cancellation cancellation -> cancelSpans(header, cancellation);
       case Resplit resplit -> checkResplit(header, resplit);
+      case RestrictionAddition addition ->
+          addition
+              .restrictions()
+              .forEach(restriction -> restriction.startMillis().ifPresent(restrictionStarts::add));
       case SparseDeliveryEntry _ ->
           regions.forEach((index, region) -> checkLag(header, index, region));
       default -> {}
@@ -269,10 +275,10 @@ final class ScheduleChecker {
   /**
    * Returns whether the points describe the level from {@code timeMillis} on: each of its own
    * points in order, and others only on the segments of a level that varies. They may end early
-   * only if they fill a setpoint. If another span was adjacent, the last point may instead hold the
-   * level's last power for a short time past its end.
+   * only if they fill a setpoint, or a second before a restriction starts. If another span was
+   * adjacent, the last point may instead hold the level's last power for a short time past its end.
    */
-  private static boolean isRemainderOfLevel(
+  private boolean isRemainderOfLevel(
       ModelSpan span, long startMillis, int[] offsetsMillis, long[] watts, long timeMillis) {
     long[] levelTimesMillis =
         Arrays.stream(span.instruction.pointOffsetsMillis())
@@ -286,6 +292,8 @@ final class ScheduleChecker {
     }
     boolean isConstant = Arrays.stream(span.levelWatts).distinct().count() == 1;
     int last = watts.length - 1;
+    boolean endsAtRestriction =
+        restrictionStarts.contains(startMillis + offsetsMillis[last] + 1000);
     long overlapMillis = startMillis + offsetsMillis[last] - span.instruction.getEndMillis();
     for (int point = 0; point < (overlapMillis > 0 ? last : watts.length); point++) {
       long pointMillis = startMillis + offsetsMillis[point];
@@ -306,12 +314,15 @@ final class ScheduleChecker {
               - fraction * (double) (span.levelWatts[next] - span.levelWatts[next - 1]);
       // A point inside a ramp is rounded to a watt at most twice. Any other point is exact.
       boolean isInsideRamp = fraction != 0 && span.levelWatts[next] != span.levelWatts[next - 1];
-      if (Math.abs(errorWatts) >= (isInsideRamp ? 2 : 1) || (fraction != 0 && isConstant)) {
+      if (Math.abs(errorWatts) >= (isInsideRamp ? 2 : 1)
+          || (fraction != 0 && isConstant && !(endsAtRestriction && point == last))) {
         return false;
       }
     }
     if (overlapMillis <= 0) {
-      return next == levelTimesMillis.length || watts.length == SetpointView.MAX_POINT_COUNT;
+      return next == levelTimesMillis.length
+          || watts.length == SetpointView.MAX_POINT_COUNT
+          || endsAtRestriction;
     }
     return next >= levelTimesMillis.length - 1
         && watts[last] == span.levelWatts[levelTimesMillis.length - 1]

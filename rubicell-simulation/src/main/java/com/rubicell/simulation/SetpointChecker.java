@@ -141,7 +141,7 @@ final class SetpointChecker {
     CommittedSplit committed =
         getSplit(new SplitKey(continuation.nextSetpointIndex(), position.regionIndex()));
     Check.F1_SETPOINT.require(
-        watts != 0
+        (watts != 0 || BitSet.valueOf(committed.split.heldOffsets()).get(position.regionOffset()))
             && watts == previousWatts
             && continuation.nextSetpointIndex() > previousIndex
             && committed.instructionIndex == continuation.instructionIndex()
@@ -312,14 +312,15 @@ final class SetpointChecker {
   private void checkUnsentOutcomes(SparseDeliveryEntry.Region region) {
     var key = new SplitKey(region.delivery().setpointIndex(), region.delivery().regionIndex());
     RegionSplit split = getSplit(key).split;
-    IntPredicate hasPower =
+    IntPredicate isFollowed =
         offset ->
-            IntStream.range(0, split.levelWatts().length)
-                .anyMatch(point -> split.decodeSetpoints(point)[offset] != 0);
+            BitSet.valueOf(split.heldOffsets()).get(offset)
+                || IntStream.range(0, split.levelWatts().length)
+                    .anyMatch(point -> split.decodeSetpoints(point)[offset] != 0);
     BitSet idle = BitSet.valueOf(region.idle());
     BitSet continued = BitSet.valueOf(region.continued());
     Check.F1_ACCOUNTING.require(
-        idle.stream().noneMatch(hasPower) && continued.stream().allMatch(hasPower),
+        idle.stream().noneMatch(isFollowed) && continued.stream().allMatch(isFollowed),
         () ->
             key
                 + " contradicts its idle offsets "

@@ -9,6 +9,9 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
@@ -19,10 +22,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Changes the fleet, the ruleset and the shards, one command at a time, each until it is answered.
+ * Changes the fleet, the restrictions, the ruleset and the shards, one command at a time, each
+ * until it is answered.
  */
 final class SimulatedAdministrator {
   private static final String CALLER = "administrator:simulation";
@@ -32,6 +38,7 @@ final class SimulatedAdministrator {
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final Queue<Command> unansweredCommands = new ArrayDeque<>();
+  private int restrictionCount;
 
   SimulatedAdministrator(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -101,6 +108,45 @@ final class SimulatedAdministrator {
     }
   }
 
+  /** Adds a zone's limits, an opt-out, a battery's limits or a reserve. */
+  void addRandomRestriction() {
+    RandomGenerator random = context.getRandom();
+    int kind = random.nextInt(6);
+    boolean namesZone = kind < 3 || (kind == 5 && random.nextBoolean());
+    long startMillis =
+        context.simulation().getTimeMillis() + (random.nextBoolean() ? 0 : random.nextInt(25_000));
+    Supplier<Optional<Integer>> limitSource =
+        () ->
+            kind == 3
+                ? Optional.of(0)
+                : Optional.of(random.nextInt(100, SimulatedBattery.RATED_WATTS))
+                    .filter(_ -> kind != 5);
+    var restriction =
+        new Restriction(
+            "restriction-" + restrictionCount++,
+            namesZone ? drawZoneId(context.drawElement(cluster.regionIds)) : "",
+            namesZone ? List.of() : List.of(context.drawElement(cluster.batteries).batteryId),
+            Optional.of(startMillis),
+            startMillis + random.nextInt(2_000, 60_000),
+            limitSource.get(),
+            limitSource.get(),
+            Optional.of(random.nextInt(SimulatedBattery.CAPACITY_WATT_HOURS))
+                .filter(_ -> kind == 5));
+    enqueueCommand(new Append(new RestrictionAddition(CALLER, List.of(restriction))));
+  }
+
+  void endRandomRestriction() {
+    endRestriction("restriction-" + context.getRandom().nextInt(restrictionCount));
+  }
+
+  void endRestriction(String restrictionId) {
+    enqueueCommand(new Append(new RestrictionEnd(CALLER, List.of(restrictionId))));
+  }
+
+  private String drawZoneId(String regionId) {
+    return regionId + (context.drawBoolean(0.8) ? "-large" : "-small");
+  }
+
   /** The leader carries these prices forward to all later periods. */
   void importPrices() {
     long period = context.simulation().getTimeMillis() / 1000 / context.settings().periodSeconds();
@@ -134,7 +180,12 @@ final class SimulatedAdministrator {
     return new Row(
         battery.batteryId,
         regionId,
-        new BatteryRating(watts, watts, SimulatedBattery.CAPACITY_WATT_HOURS, battery.hubId));
+        new BatteryRating(watts, watts, SimulatedBattery.CAPACITY_WATT_HOURS, battery.hubId),
+        Optional.empty(),
+        context.scenario() == Scenario.RESTRICTIONS
+            ? Optional.of(drawZoneId(regionId))
+            : Optional.empty(),
+        Optional.empty());
   }
 
   private void importRows(List<Row> rows) {

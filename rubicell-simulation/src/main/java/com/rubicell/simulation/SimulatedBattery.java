@@ -48,6 +48,7 @@ final class SimulatedBattery implements BatteryDevice {
   /** The last entry that was started by a setpoint, and not by a continuation. */
   private long startedIndex;
 
+  private long deadlineUptimeMillis;
   private long bootNanos;
   private long nextSecond;
   private boolean deliversPower = true;
@@ -161,6 +162,13 @@ final class SimulatedBattery implements BatteryDevice {
     return state.getPowerWatts(getUptimeMillis());
   }
 
+  /** Returns false for a release, which is 0 W with a lease that ends at its deadline. */
+  boolean isHeld() {
+    return getPowerWatts() != 0
+        || (state.isActive(getUptimeMillis())
+            && state.getStopUptimeMillis() > deadlineUptimeMillis + 1);
+  }
+
   /** Returns the instruction that the battery follows; 0 when idle. */
   long getInstructionIndex() {
     return state.getInstructionIndex(getUptimeMillis());
@@ -208,9 +216,13 @@ final class SimulatedBattery implements BatteryDevice {
                 + " of "
                 + setpoint.pointWatts(0)
                 + " W");
+    if (result == ConfirmationResult.APPLIED) {
+      deadlineUptimeMillis = setpoint.applyByUptimeMillis();
+    }
     if (result == ConfirmationResult.APPLIED && !isRunning) {
       startedIndex = setpoint.setpointIndex();
       cluster.setpointChecker.checkStartedSetpoint(batteryId, setpoint);
+      cluster.restrictionChecker.checkSetpoints();
     }
     return result;
   }

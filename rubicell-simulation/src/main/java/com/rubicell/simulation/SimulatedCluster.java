@@ -27,6 +27,7 @@ final class SimulatedCluster {
   final ReadingChecker readingChecker;
   final SealChecker sealChecker;
   final PriceChecker priceChecker;
+  final RestrictionChecker restrictionChecker;
   final List<SimulatedNode> nodes = new ArrayList<>();
   final List<ReplicaNode> replicas = new ArrayList<>();
   final List<GatewayNode> gateways = new ArrayList<>();
@@ -64,6 +65,7 @@ final class SimulatedCluster {
     scheduleChecker = new ScheduleChecker(context, journals);
     setpointChecker = new SetpointChecker(context, journals, scheduleChecker, fleet);
     readingChecker = new ReadingChecker(context, journals, fleet);
+    restrictionChecker = new RestrictionChecker(context, journals, fleet, batteries);
     sealChecker = new SealChecker(context, journals);
     regionIds = List.of("north", "south", "west").subList(0, context.getRandom().nextInt(1, 4));
     priceChecker = new PriceChecker(context, journals, regionIds.size());

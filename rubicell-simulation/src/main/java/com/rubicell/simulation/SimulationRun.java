@@ -29,7 +29,7 @@ final class SimulationRun {
     Scenario scenario = Scenario.forSeed(seed);
     int periodSeconds =
         switch (scenario) {
-          case RANDOM_FAULTS, RESTORE, CLOCK_STEP -> random.nextInt(2, 4);
+          case RANDOM_FAULTS, RESTRICTIONS, RESTORE, CLOCK_STEP -> random.nextInt(2, 4);
           case HELD_FAULT -> 30;
           case LONG_OUTAGE ->
               random.nextInt(3) == 0
@@ -84,6 +84,7 @@ final class SimulationRun {
     }
     switch (context.scenario()) {
       case RANDOM_FAULTS -> runRandomFaults(administrator, operator, faults);
+      case RESTRICTIONS -> runRestrictions(cluster, administrator, operator, faults);
       case RESTORE -> {
         runRandomFaults(administrator, operator, faults);
         faults.stopFaults();
@@ -132,6 +133,31 @@ final class SimulationRun {
       scheduleInStep(0.005, administrator::sendRandomCommand);
       runStep(faults);
     }
+  }
+
+  /** Lasts for several leases, so that guarantees begin and shares are lent under faults. */
+  private void runRestrictions(
+      SimulatedCluster cluster,
+      SimulatedAdministrator administrator,
+      SimulatedOperator operator,
+      FaultInjector faults) {
+    context.simulation().runFor(Duration.ofMillis(2500));
+    IntStream.range(0, 3).forEach(_ -> administrator.addRandomRestriction());
+    faults.startRandomFaults();
+    double faultProbability = context.drawElement(List.of(0.002, 0.01, 0.03));
+    double instructionProbability = context.drawElement(List.of(0.01, 0.1));
+    for (int step = 500 + 100 * context.settings().holdTimeoutSeconds(); step > 0; step--) {
+      scheduleInStep(faultProbability, faults::injectRandomFault);
+      scheduleInStep(instructionProbability, operator::submitRandomInstruction);
+      scheduleInStep(0.002, administrator::sendRandomCommand);
+      scheduleInStep(0.005, administrator::addRandomRestriction);
+      scheduleInStep(0.001, administrator::endRandomRestriction);
+      runStep(faults);
+      cluster.restrictionChecker.checkSetpoints();
+    }
+    faults.stopFaults();
+    waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
+    cluster.restrictionChecker.listRestrictionIds().forEach(administrator::endRestriction);
   }
 
   private void checkLatencyThroughSingleFault(SimulatedOperator operator, FaultInjector faults) {

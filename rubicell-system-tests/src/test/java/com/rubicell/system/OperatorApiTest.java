@@ -450,6 +450,51 @@ class OperatorApiTest {
   }
 
   @Test
+  void addsListsAndEndsRestrictions() throws Exception {
+    String fleet = FLEET_HEADER.strip() + ",zone_id\nz1,east,5000,5000,10000,elm\n";
+    post(administrator, "/v1/fleet", fleet, 200);
+    assertEquals("elm", get("/v1/batteries/z1", 200).get("zone_id").asText());
+    String file =
+        """
+        restriction_id,zone_id,battery_ids,start_at,end_at,max_export_w,max_import_w
+        works,elm,,2998-01-01 17:00,2998-01-01 19:00,4000,
+        away,,z1|e9,2998-01-02 17:00,2998-01-02 19:00,0,0
+        """;
+    String detail =
+        post(administrator, "/v1/restrictions/import", file, 422).get("detail").asText();
+    assertTrue(detail.contains("line 3: away") && detail.contains("'e9'"), detail);
+    detail =
+        post(administrator, "/v1/restrictions/import", file.replace("4000", "4"), 400)
+            .get("detail")
+            .asText();
+    assertTrue(detail.contains("line 2: max_export_w is in watts"), detail);
+    get("/v1/restrictions/works", 404);
+    JsonNode answer = post(administrator, "/v1/restrictions/import", file.replace("e9", "e1"), 200);
+    assertEquals("2998-01-01T17:00:00Z", answer.at("/restrictions/0/guaranteed_from").asText());
+    post(
+        administrator,
+        "/v1/restrictions",
+        """
+        {"restriction_id": "storm", "zone_id": "elm", "end_at": "2998-01-01T00:00:00Z", "reserve_wh": 8000}""",
+        200);
+    JsonNode page = get("/v1/restrictions?battery_id=z1&limit=2", 200);
+    assertEquals(List.of("away", "storm"), page.findValuesAsText("restriction_id"));
+    assertEquals("storm", page.get("next_after").asText());
+    post(
+        administrator, "/v1/restrictions/end", "{\"restriction_ids\": [\"storm\", \"away\"]}", 200);
+    assertEquals("ended", get("/v1/restrictions/storm", 200).get("state").asText());
+    assertTrue(get("/v1/events", 200).findValuesAsText("event").contains("restrictions_ended"));
+    assertEquals(
+        List.of(
+            "works,elm,,2998-01-01T17:00:00Z,2998-01-01T19:00:00Z,4000,,,scheduled,2998-01-01T17:00:00Z"),
+        TestCluster.runCommand(cluster, "restriction", "list")
+            .requireSuccess()
+            .lines()
+            .skip(1)
+            .toList());
+  }
+
+  @Test
   void documentsEveryEndpointWithItsRoles() {
     assertEquals(
         document.getRolesByOperation(),

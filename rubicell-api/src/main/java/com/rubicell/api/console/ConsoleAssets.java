@@ -36,6 +36,7 @@ final class ConsoleAssets {
           "power-chart.js",
           "provisional.js",
           "regions.js",
+          "restrictions.js",
           "route.js",
           "schedule.js",
           "settlement.js",

@@ -120,7 +120,10 @@ final class ConsoleOverview {
     return columns;
   }
 
-  /** Lists each event but a statement in {@code outcomes} or {@code notices}, newest first. */
+  /**
+   * Lists each event but a statement or a restriction in {@code outcomes} or {@code notices},
+   * newest first.
+   */
   static ObjectNode formatEvents(Events reply) {
     ObjectNode page = JsonNodeFactory.instance.objectNode();
     ArrayNode outcomes = page.putArray("outcomes");
@@ -145,6 +148,8 @@ final class ConsoleOverview {
             DispatchEvent.InstructionsUnconfirmed _,
             DispatchEvent.InstructionsPartlyUnsent _ ->
             notices.add(json);
+        case DispatchEvent.RestrictionsChanged _ ->
+            notices.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
         case DispatchEvent.StatementPublished _ -> {}
       }
     }

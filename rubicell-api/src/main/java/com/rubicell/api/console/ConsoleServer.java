@@ -8,6 +8,7 @@ import com.rubicell.api.CallerLimits;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.HttpListeners;
 import com.rubicell.api.route.InstructionRoutes;
+import com.rubicell.api.route.RestrictionRoutes;
 import com.rubicell.api.route.RulesetRoutes;
 import com.rubicell.api.route.StatementRoutes;
 import com.rubicell.dispatch.request.DispatchClient;
@@ -132,6 +133,7 @@ public final class ConsoleServer {
                     .put("hold_timeout_s", node.getSettings().holdTimeoutSeconds())));
     var access = new DispatchAccess(node.getEnvironment(), client);
     new RulesetRoutes(access, node.getSettings().periodSeconds()).registerListing(router);
+    new RestrictionRoutes(access).registerListing(router);
     router.addGet(
         "/events?after&limit",
         ApiRouter.READERS,

@@ -147,6 +147,8 @@ public final class OutcomeFormatter {
             .put("last_period", seal.lastPeriod());
         Arrays.stream(seal.missingShards()).forEach(json.putArray("missing_shards")::add);
       }
+      case DispatchEvent.RestrictionsChanged change ->
+          RestrictionRoutes.putEvent(json, change, status.timeMillis());
       case DispatchEvent.InstructionsUnsent(var instructions) ->
           putInstructions(json.put("event", "unsent"), instructions, reply.ids());
       case DispatchEvent.InstructionsUnconfirmed(var instructions) ->

@@ -118,7 +118,11 @@ public final class ScheduleFormatter {
         .put("index", status.index())
         .put("time", OutcomeFormatter.formatTime(status.timeMillis()))
         .put("event", type)
-        .put("caused_by", ((DispatchEvent.Decision) status.event()).instructionId());
+        .put(
+            "caused_by",
+            status.event() instanceof DispatchEvent.RestrictionsChanged change
+                ? change.restrictions().getFirst().restriction().restrictionId()
+                : ((DispatchEvent.Decision) status.event()).instructionId());
   }
 
   private static ObjectNode formatDisplacement(
@@ -127,7 +131,7 @@ public final class ScheduleFormatter {
         .set("regions", formatRegions(displacement.regionIndexes(), ids));
   }
 
-  private static ObjectNode formatDeficit(EnergyDeficit deficit, IdTable ids) {
+  static ObjectNode formatDeficit(EnergyDeficit deficit, IdTable ids) {
     return formatReference(deficit.instructionIndex(), ids)
         .put("region_id", ids.regionIds().get(deficit.regionIndex()))
         .put("missing_wh", deficit.missingWattHours());

@@ -7,6 +7,7 @@ import { formatIds, formatTime } from "./format.js";
 import { formatReference, refreshOutcomes, updateInstructionFilters } from "./instructions.js";
 import { createPowerChart } from "./power-chart.js";
 import { createRegionMetrics, isSilent, renderRegions } from "./regions.js";
+import { refreshRestrictions } from "./restrictions.js";
 import { getParameter, setParameters } from "./route.js";
 import { renderSchedule } from "./schedule.js";
 
@@ -125,6 +126,9 @@ async function refreshOverview(signal) {
     journalMillis,
     signal,
   );
+  if (status.has_quorum && (!regionId || regionIds.includes(regionId))) {
+    await refreshRestrictions(regionId, signal);
+  }
 }
 
 /** @param {RegionStatus[]} regions @param {LatencyBucket[]} latency */

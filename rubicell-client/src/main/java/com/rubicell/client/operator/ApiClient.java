@@ -50,7 +50,8 @@ public class ApiClient implements AutoCloseable {
       new Probe("/", Duration.ofSeconds(2), Duration.ofSeconds(8));
 
   /** The changes of which one can undo another. */
-  private static final Pattern VERSIONED_PATH = Pattern.compile("/v1/(fleet|rulesets|market)\\b.*");
+  private static final Pattern VERSIONED_PATH =
+      Pattern.compile("/v1/(fleet|restrictions|rulesets|market)\\b.*");
 
   private static final int MAX_VERSION_CONFLICT_COUNT = 100;
 

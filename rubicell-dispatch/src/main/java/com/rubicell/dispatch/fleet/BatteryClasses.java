@@ -35,6 +35,33 @@ final class BatteryClasses {
       int reserveWattHours,
       int destinationIndex) {}
 
+  /** What a projection knows of one battery. */
+  record Member(
+      int destinationIndex,
+      int chargeLevel,
+      int capacityWattHours,
+      int reserveWattHours,
+      int exportWatts,
+      int importWatts) {
+    EnergyHistogram.Row createRow(long groupKey, long count) {
+      return new EnergyHistogram.Row(
+          groupKey,
+          chargeLevel,
+          count * capacityWattHours,
+          count * reserveWattHours,
+          count * exportWatts,
+          count * importWatts);
+    }
+
+    /** A negative {@code count} removes batteries. */
+    void addTo(EnergyHistogram target, int count) {
+      target
+          .getOrCreateBucket(destinationIndex, exportWatts, importWatts, capacityWattHours)
+          .addBattery(
+              count, chargeLevel, exportWatts, importWatts, capacityWattHours, reserveWattHours);
+    }
+  }
+
   private final List<Rating> ratings =
       new ArrayList<>(List.of(new Rating(0, 0, 0, 0, Battery.NO_REGION)));
   private final Object2IntOpenHashMap<Rating> indexByRating = new Object2IntOpenHashMap<>();
@@ -198,29 +225,61 @@ final class BatteryClasses {
 
   /** As {@link EnergyHistogram#listRows}, but a few classes are their own rows, which is exact. */
   List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
-    if (classByKey.size() > MAX_EXACT_ROW_COUNT) {
-      return histogram.listRows(destinationFilter);
-    }
+    return classByKey.size() > MAX_EXACT_ROW_COUNT
+        ? histogram.listRows(destinationFilter)
+        : listRowsWithout(new int[getClassCount()], destinationFilter);
+  }
+
+  /** As {@link #listRows}, without some members of each class. */
+  List<EnergyHistogram.Row> listRowsWithout(
+      int[] removedCountByClass, IntPredicate destinationFilter) {
     List<EnergyHistogram.Row> rows = new ArrayList<>();
+    if (classByKey.size() > MAX_EXACT_ROW_COUNT) {
+      EnergyHistogram remaining = histogram.createCopy(destinationFilter);
+      for (int i = 1; i < removedCountByClass.length && !remaining.isEmpty(); i++) {
+        if (removedCountByClass[i] > 0 && destinationFilter.test(getDestinationIndex(i))) {
+          describeMember(i).addTo(remaining, -removedCountByClass[i]);
+        }
+      }
+      return remaining.listRows(destinationFilter);
+    }
     classByKey
-        .long2IntEntrySet()
-        .fastForEach(
-            entry -> {
-              int i = entry.getIntValue();
-              long count = memberCounts.getInt(i);
-              if (destinationFilter.test(
-                  ratings.get((int) (entry.getLongKey() >> Short.SIZE)).destinationIndex())) {
-                rows.add(
-                    new EnergyHistogram.Row(
-                        i,
-                        getChargeLevel(i),
-                        count * capacityWattHours.getInt(i),
-                        count * reserveWattHours.getInt(i),
-                        count * exportLimitWatts.getInt(i),
-                        count * importLimitWatts.getInt(i)));
+        .values()
+        .forEach(
+            (int i) -> {
+              int count = memberCounts.getInt(i) - removedCountByClass[i];
+              if (count > 0 && destinationFilter.test(getDestinationIndex(i))) {
+                rows.add(describeMember(i).createRow(i, count));
               }
             });
     return rows;
+  }
+
+  int getClassCount() {
+    return keyByClass.size();
+  }
+
+  int getClassIndex(int offset) {
+    return classByOffset.getInt(offset);
+  }
+
+  Member describeMember(int classIndex) {
+    return new Member(
+        getDestinationIndex(classIndex),
+        getChargeLevel(classIndex),
+        capacityWattHours.getInt(classIndex),
+        reserveWattHours.getInt(classIndex),
+        exportLimitWatts.getInt(classIndex),
+        importLimitWatts.getInt(classIndex));
+  }
+
+  private int getDestinationIndex(int classIndex) {
+    return ratings.get((int) (keyByClass.getLong(classIndex) >> Short.SIZE)).destinationIndex();
+  }
+
+  /** Returns the battery's enrolled reserve, or 0 if it has no capacity. */
+  int getReserveWattHours(int offset) {
+    return reserveWattHours.getInt(classByOffset.getInt(offset));
   }
 
   /** Returns the {@link EnergyHistogram.Row#groupKey} of a battery that has capacity. */
@@ -245,7 +304,7 @@ final class BatteryClasses {
     return countsPresentLevel ? levelCount : Math.max(0, levelCount - 1);
   }
 
-  private int getChargeLevel(int classIndex) {
+  int getChargeLevel(int classIndex) {
     return RegionAvailability.getChargeLevel((byte) keyByClass.getLong(classIndex));
   }
 

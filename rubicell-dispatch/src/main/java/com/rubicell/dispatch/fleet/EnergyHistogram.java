@@ -56,7 +56,7 @@ public final class EnergyHistogram {
       return key * LEVEL_COUNT + chargeLevel;
     }
 
-    /** Adds one battery if {@code sign} is 1, and removes one if it is -1. */
+    /** Adds {@code sign} equal batteries, or removes them if it is negative. */
     void addBattery(
         int sign,
         int chargeLevel,
@@ -128,6 +128,26 @@ public final class EnergyHistogram {
               Proportions.scaleValue(wattHours, maxRates[index], RATE_UNIT),
               watts - Proportions.scaleValue(remainingWattHours, minRates[index], RATE_UNIT));
     }
+  }
+
+  /** Returns a copy of the buckets whose destination passes {@code destinationFilter}. */
+  EnergyHistogram createCopy(IntPredicate destinationFilter) {
+    var copy = new EnergyHistogram();
+    for (Bucket bucket : bucketByKey.values()) {
+      if (destinationFilter.test(bucket.destinationIndex)) {
+        Bucket copied = copy.new Bucket(bucket.key, bucket.destinationIndex);
+        copied.batteryCount = bucket.batteryCount;
+        System.arraycopy(bucket.minRates, 0, copied.minRates, 0, bucket.minRates.length);
+        System.arraycopy(bucket.maxRates, 0, copied.maxRates, 0, bucket.maxRates.length);
+        System.arraycopy(bucket.sums, 0, copied.sums, 0, bucket.sums.length);
+        copy.bucketByKey.put(bucket.key, copied);
+      }
+    }
+    return copy;
+  }
+
+  boolean isEmpty() {
+    return bucketByKey.isEmpty();
   }
 
   /** Returns the bucket of such batteries. It is valid until its last one is removed. */

@@ -5,7 +5,6 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -63,6 +62,25 @@ public final class Region {
 
   public long getChangeCount() {
     return changeCount;
+  }
+
+  /** Records a change of something else that a split reads, such as a restriction. */
+  public void markChanged() {
+    changeCount++;
+  }
+
+  BatteryClasses getClasses() {
+    return classes;
+  }
+
+  /** Returns the rating of a battery that is in service, whatever its state, and otherwise 0. */
+  public int getRatedWatts(int offset, Direction direction) {
+    return classes.getRatedWatts(offset, direction);
+  }
+
+  public void removeOffsetsOutOfService(BitSet offsets) {
+    offsets.andNot(vacatedOffsets);
+    offsets.andNot(excludedOffsets);
   }
 
   /** Returns the availability states without copying. The array may have spare capacity. */
@@ -143,16 +161,6 @@ public final class Region {
     return classes.getUsableJoules(offset, direction);
   }
 
-  /** See {@link BatteryClasses#listRows}. */
-  public List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
-    return classes.listRows(destinationFilter);
-  }
-
-  /** See {@link BatteryClasses#getGroupKey}. */
-  public long getGroupKey(int offset) {
-    return classes.getGroupKey(offset);
-  }
-
   public EnergyHistogram getHistogram() {
     return classes.getHistogram();
   }
@@ -202,6 +210,7 @@ public final class Region {
         : RegionAvailability.getCategory(states[offset]);
   }
 
+  /** It ignores restrictions, so setpoints must come from a {@link LimitedRegion}. */
   public Capacity computeCapacity(Direction direction, long durationMillis) {
     return classes.computeCapacity(direction, durationMillis);
   }
@@ -211,7 +220,7 @@ public final class Region {
    * moved here after the instruction. A newer one may have been acknowledged for them in their
    * previous region.
    */
-  public Capacity computeResplitCapacity(
+  Capacity computeResplitCapacity(
       Direction direction, long durationMillis, long instructionIndex, boolean countsPresentLevel) {
     Capacity capacity = classes.computeCapacity(direction, durationMillis, countsPresentLevel);
     if (lastMoveIndex <= instructionIndex) {

@@ -174,10 +174,8 @@ public final class EventChunk {
     endOffsets[eventCount] = startOffset + encoded.length;
     idHashes[eventCount] =
         hashId(event instanceof Decision decision ? decision.instructionId() : "#" + index);
-    if (event instanceof DispatchEvent.Acceptance acceptance) {
-      counters[eventCount * COUNTER_COUNT + 7] = acceptance.change().atRisk().size();
-      deficitCount += acceptance.change().atRisk().size();
-    }
+    counters[eventCount * COUNTER_COUNT + 7] = event.getChange().atRisk().size();
+    deficitCount += event.getChange().atRisk().size();
     insertSlot(eventCount++);
   }
 

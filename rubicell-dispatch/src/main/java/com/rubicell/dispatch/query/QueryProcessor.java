@@ -16,7 +16,10 @@ import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketValues;
+import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.dispatch.restriction.RestrictionQueries;
+import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.BookingPlanner;
@@ -204,6 +207,12 @@ public final class QueryProcessor {
                   * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Batteries batteries ->
               batteries.batteries().size() * PAUSE_NANOS_PER_ROW;
+          case RestrictionPage page ->
+              page.restrictions().stream()
+                          .mapToLong(summary -> 1L + summary.batteryCount() / 10)
+                          .sum()
+                      * PAUSE_NANOS_PER_ROW
+                  + (page.nextAfterId().isPresent() ? 100 * PAUSE_NANOS_PER_ROW : 0);
           case DispatchReply.Rejected _ -> FleetImportPart.MAX_ROW_COUNT * PAUSE_NANOS_PER_ROW;
           default -> 0;
         };
@@ -256,6 +265,8 @@ public final class QueryProcessor {
       case DispatchRequest.ListMarketValues marketQuery -> listMarketValues(marketQuery);
       case DispatchRequest.ListMeterCorrections(Optional<String> correctionId) ->
           state.getMeterCorrections().listCorrections(correctionId);
+      case DispatchRequest.ListRestrictions restrictionQuery ->
+          RestrictionQueries.listRestrictions(state, restrictionQuery, log.getTimeMillis());
       case DispatchRequest.ListWarnings _ ->
           RegionWarnings.listWarnings(
               state, createPlanner(log.getTimeMillis()), log.getTimeMillis());
@@ -327,7 +338,10 @@ public final class QueryProcessor {
   private static int countRows(EventStatus status) {
     return Math.max(1, status.spans().size())
         + status.getChange().displaced().size()
-        + status.getChange().atRisk().size();
+        + status.getChange().atRisk().size()
+        + (status.event() instanceof DispatchEvent.RestrictionsChanged change
+            ? change.restrictions().size()
+            : 0);
   }
 
   public DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
@@ -413,9 +427,8 @@ public final class QueryProcessor {
                 regionIndex,
                 direction,
                 timeMillis,
-                state
-                    .getFleet()
-                    .getRegion(regionIndex)
+                SetpointLimits.limitRegion(
+                        state, regionIndex, timeMillis, timeMillis + durationMillis)
                     .computeCapacity(direction, durationMillis)
                     .totalWatts());
   }

@@ -15,7 +15,17 @@ public sealed interface DispatchEvent
         DispatchEvent.SealIncomplete,
         DispatchEvent.InstructionsUnsent,
         DispatchEvent.InstructionsUnconfirmed,
-        DispatchEvent.InstructionsPartlyUnsent {
+        DispatchEvent.InstructionsPartlyUnsent,
+        DispatchEvent.RestrictionsChanged {
+
+  /** Returns what this event did to older instructions. */
+  default ScheduleChange getChange() {
+    return switch (this) {
+      case Acceptance acceptance -> acceptance.change();
+      case RestrictionsChanged restrictions -> restrictions.change();
+      default -> ScheduleChange.NONE;
+    };
+  }
 
   /** Returns this event without its list of bookings at risk. */
   default DispatchEvent removeAtRisk() {
@@ -154,6 +164,24 @@ public sealed interface DispatchEvent
   /** Accepted instructions that have ended, whose power reached some regions late or never. */
   @Since(3)
   record InstructionsPartlyUnsent(List<UnsentInstruction> instructions) implements DispatchEvent {}
+
+  /**
+   * Restrictions that were added and guaranteed, or were ended early.
+   *
+   * @param restrictions the first of {@code restrictionCount}
+   */
+  @Since(6)
+  record RestrictionsChanged(
+      boolean isEnd,
+      int restrictionCount,
+      List<RestrictionSummary> restrictions,
+      ScheduleChange change)
+      implements DispatchEvent {
+    @Override
+    public DispatchEvent removeAtRisk() {
+      return new RestrictionsChanged(isEnd, restrictionCount, restrictions, change.removeAtRisk());
+    }
+  }
 
   /**
    * The instruction that entry {@code index} accepted.

@@ -24,7 +24,8 @@ public sealed interface DispatchReply
         DispatchReply.Warnings,
         DispatchReply.Precondition,
         DispatchReply.RevocationKeys,
-        MeterCorrectionList {
+        MeterCorrectionList,
+        RestrictionPage {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply
@@ -60,7 +61,7 @@ public sealed interface DispatchReply
 
   /** The answer to a command. */
   sealed interface CommandResult extends DispatchReply
-      permits Committed, Imported, Rejected, MarketImport {}
+      permits Committed, Imported, Rejected, MarketImport, RestrictionsAdded {}
 
   /** The command is in force as of entry {@code index}, or will be from {@code effectivePeriod}. */
   record Committed(long index, Optional<Long> effectivePeriod) implements CommandResult {}
@@ -99,7 +100,7 @@ public sealed interface DispatchReply
   @Since(3)
   record RevocationKeys(List<String> keys) implements DispatchReply {}
 
-  /** Why a command is invalid for one battery. */
+  /** Why a command is invalid for one battery, or for the restriction with that id. */
   record BatteryError(String batteryId, String detail) {}
 
   /**
@@ -131,9 +132,7 @@ public sealed interface DispatchReply
       long maxShortfallWatts,
       List<SpanInForce> spans) {
     public ScheduleChange getChange() {
-      return event instanceof DispatchEvent.Acceptance acceptance
-          ? acceptance.change()
-          : ScheduleChange.NONE;
+      return event.getChange();
     }
   }
 

@@ -120,9 +120,9 @@ public sealed interface DispatchRequest
   /**
    * Journals an entry, unless the same one is already in force. An api node may send a ruleset
    * (with {@link #NEXT_PERIOD} if it likes), its withdrawal, market values (answered with {@link
-   * MarketImport}), a revocation, a shard addition, a revision request, a fleet import part or
-   * refused attempts. A settler may send a statement digest or archive progress. Both may announce
-   * a key.
+   * MarketImport}), a revocation, a shard addition, a revision request, a fleet import part,
+   * restrictions (answered with {@link RestrictionsAdded}), their end or refused attempts. A
+   * settler may send a statement digest or archive progress. Both may announce a key.
    */
   record Append(DispatchEntry entry) implements Command {
     /** As a ruleset's effective period, stands for the first period from which it can apply. */
@@ -183,7 +183,29 @@ public sealed interface DispatchRequest
           ListBatteries,
           ListWarnings,
           ListRevocations,
-          ListMeterCorrections {}
+          ListMeterCorrections,
+          ListRestrictions {}
+
+  /** Answered with the {@link RestrictionPage} of the matching ids that follow {@code afterId}. */
+  @Since(6)
+  record ListRestrictions(
+      Filter filter, String filterValue, boolean includesEnded, String afterId, int limit)
+      implements Query {
+    public static final int MAX_LIMIT = 1000;
+
+    public ListRestrictions {
+      Fields.requireRange("limit", limit, 1, MAX_LIMIT);
+    }
+
+    /** What {@code filterValue} names. A battery matches the restrictions of its zone too. */
+    public enum Filter {
+      NONE,
+      RESTRICTION_ID,
+      ZONE_ID,
+      BATTERY_ID,
+      REGION_ID
+    }
+  }
 
   /** Answered with the {@link DispatchReply.RevocationKeys} from {@code offset} on. */
   @Since(3)

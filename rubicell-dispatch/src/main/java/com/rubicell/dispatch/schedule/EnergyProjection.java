@@ -8,6 +8,8 @@ import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
 import com.rubicell.dispatch.fleet.EnergyPlan;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Flow;
+import com.rubicell.dispatch.fleet.LimitedRegion;
+import com.rubicell.dispatch.fleet.LimitedRows;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.UsableEnergy;
@@ -23,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ public final class EnergyProjection {
 
   private final RegionBaseline baseline;
   private final Region region;
+  private final LimitedRows limitedRows;
   private final List<Row> rows;
   private final Schedule schedule;
   private final int regionIndex;
@@ -80,9 +84,13 @@ public final class EnergyProjection {
     }
   }
 
-  /** {@code transferMillis} is when the planned moves and retirements take effect. */
+  /**
+   * {@code limitSource} gives a region the limits of all the spans that will be projected. {@code
+   * transferMillis} is when the planned moves and retirements take effect.
+   */
   public EnergyProjection(
       Fleet fleet,
+      IntFunction<LimitedRegion> limitSource,
       Schedule schedule,
       int regionIndex,
       ChargeOverrun overrun,
@@ -95,14 +103,15 @@ public final class EnergyProjection {
     this.transferMillis = transferMillis;
     this.timeMillis = timeMillis;
     region = fleet.getRegion(regionIndex);
-    rows = region.listRows(destination -> destination != regionIndex);
+    limitedRows = new LimitedRows(limitSource.apply(regionIndex));
+    rows = limitedRows.listRows(destination -> destination != regionIndex);
     departingEnd = rows.size();
-    rows.addAll(region.listRows(destination -> destination == regionIndex));
+    rows.addAll(limitedRows.listRows(destination -> destination == regionIndex));
     stayingEnd = rows.size();
     Map<Integer, Flow.Rows> rowsBySource = new TreeMap<>();
     for (int sourceIndex : fleet.listSourceIndexes(regionIndex)) {
       int firstRow = rows.size();
-      rows.addAll(fleet.getRegion(sourceIndex).listRows(i -> i == regionIndex));
+      rows.addAll(new LimitedRows(limitSource.apply(sourceIndex)).listRows(i -> i == regionIndex));
       rowsBySource.put(sourceIndex, new Flow.Rows(firstRow, rows.size()));
     }
     arrivingEnd = rows.size();
@@ -222,6 +231,11 @@ public final class EnergyProjection {
     return joulesByGroup;
   }
 
+  /** Returns the {@link Row#groupKey} of a battery that has capacity. */
+  public long getGroupKey(int offset) {
+    return limitedRows.getGroupKey(offset);
+  }
+
   /** Divides the margins of each group's batteries among its rows, pro rata to their capacities. */
   private UsableEnergy addMargins(ChargeEstimate estimate) {
     // The margin in each direction, and the capacity.
@@ -229,7 +243,7 @@ public final class EnergyProjection {
     for (int offset = 0; offset < region.getOffsetCount(); offset++) {
       int wattHours = region.getCapacityWattHours(offset);
       if (wattHours > 0) {
-        long[] sums = sumsByGroup.computeIfAbsent(region.getGroupKey(offset), _ -> new long[3]);
+        long[] sums = sumsByGroup.computeIfAbsent(getGroupKey(offset), _ -> new long[3]);
         sums[0] += estimate.computeMarginJoules(Direction.EXPORT, offset, wattHours);
         sums[1] += estimate.computeMarginJoules(Direction.IMPORT, offset, wattHours);
         sums[2] += wattHours;

@@ -4,6 +4,7 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.ChargeEstimate;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.Schedule;
 import java.util.BitSet;
 import java.util.function.LongFunction;
@@ -76,14 +77,12 @@ final class BookingGuard {
                 region,
                 state.getSchedule().findAssignment(regionIndex),
                 resplitMillis);
+    EnergyProjection projection = plannerSource.apply(resplitMillis).getProjection(regionIndex);
     return OrderedCapacity.selectBatteries(
-        region,
+        projection::getGroupKey,
         limits,
         estimate.listUsableJoules(limits.direction(), region),
-        plannerSource
-            .apply(resplitMillis)
-            .getProjection(regionIndex)
-            .planGroupJoules(estimate, limits.direction()),
+        projection.planGroupJoules(estimate, limits.direction()),
         requiredWatts,
         durationMillis);
   }

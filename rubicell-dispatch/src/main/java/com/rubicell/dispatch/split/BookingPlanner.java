@@ -1,9 +1,12 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Proportions;
+import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
@@ -19,12 +22,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides what regions can promise for a span that starts in the future, and divides a booking
@@ -37,15 +42,20 @@ public final class BookingPlanner {
   private static final long MAX_LEAD_MILLIS = InstructionRequest.MAX_LEAD_MILLIS;
 
   private final Fleet fleet;
+  private final RestrictionLedger restrictions;
   private final Schedule schedule;
   private final RegionConditions conditions;
   private final long transferMillis;
   private final long timeMillis;
-  private final Map<Integer, EnergyProjection> projectionByRegion = new TreeMap<>();
+  private final Map<ProjectionKey, EnergyProjection> projectionByRegion = new LinkedHashMap<>();
+
+  /** Limits are compared by identity. */
+  private record ProjectionKey(int regionIndex, BatteryLimits limits) {}
 
   public BookingPlanner(
       DispatchState state, Schedule schedule, RegionConditions conditions, long timeMillis) {
     fleet = state.getFleet();
+    restrictions = state.getRestrictions();
     transferMillis =
         fleet.findTransferPeriod().stream()
             .map(state::getPeriodStartMillis)
@@ -64,12 +74,38 @@ public final class BookingPlanner {
         .sum();
   }
 
+  public List<Level> getLevels(int regionIndex) {
+    return schedule.getLevels(regionIndex);
+  }
+
   public EnergyProjection getProjection(int regionIndex) {
+    return getProjection(regionIndex, new Span(0, 0));
+  }
+
+  /** Returns a projection that also allows for the restrictions during {@code newSpan}. */
+  private EnergyProjection getProjection(int regionIndex, Span newSpan) {
+    IntFunction<LimitedRegion> limitSource =
+        index ->
+            new LimitedRegion(
+                fleet.getRegion(index),
+                restrictions.getLimits(
+                    index,
+                    Stream.concat(
+                        Stream.of(newSpan),
+                        schedule.getLevels(regionIndex).stream()
+                            .map(Level::span)
+                            .filter(span -> span.endMillis() > timeMillis)
+                            .map(
+                                span ->
+                                    new Span(
+                                        Math.max(timeMillis, span.startMillis()),
+                                        span.endMillis())))));
     return projectionByRegion.computeIfAbsent(
-        regionIndex,
+        new ProjectionKey(regionIndex, limitSource.apply(regionIndex).limits()),
         _ ->
             new EnergyProjection(
                 fleet,
+                limitSource,
                 schedule,
                 regionIndex,
                 conditions.sumChargeOverrun(regionIndex),
@@ -90,7 +126,10 @@ public final class BookingPlanner {
         direction,
         span.startMillis(),
         computeCapacityWatts(
-            getProjection(regionIndex), direction, span, span.endMillis() - span.startMillis()));
+            getProjection(regionIndex, span),
+            direction,
+            span,
+            span.endMillis() - span.startMillis()));
   }
 
   /**
@@ -101,7 +140,11 @@ public final class BookingPlanner {
   public long deductUncontrolledOutput(
       int regionIndex, Direction direction, long startMillis, long watts) {
     int reportingCount = conditions.countReportingBatteries(regionIndex);
-    int uncontrolledCount = reportingCount - fleet.getRegion(regionIndex).countAvailable();
+    var region =
+        new LimitedRegion(
+            fleet.getRegion(regionIndex),
+            restrictions.getLimits(regionIndex, Stream.of(new Span(startMillis, startMillis + 1))));
+    int uncontrolledCount = reportingCount - region.countAvailable();
     if (uncontrolledCount <= 0) {
       return watts;
     }
@@ -151,7 +194,11 @@ public final class BookingPlanner {
   public Splitter.Result splitBooking(int[] regionIndexes, Profile profile, ParallelLoop loop) {
     Span span = profile.getSpan();
     List<EnergyProjection> projections =
-        Arrays.stream(regionIndexes).mapToObj(this::getProjection).toList();
+        Arrays.stream(regionIndexes).mapToObj(index -> getProjection(index, span)).toList();
+    List<BatteryLimits> limits =
+        Arrays.stream(regionIndexes)
+            .mapToObj(index -> restrictions.getLimits(index, Stream.of(span)))
+            .toList();
     long[][] levelWatts = new long[regionIndexes.length][profile.watts().length];
     Optional<Splitter.Infeasible> infeasible =
         divideProfile(
@@ -177,7 +224,8 @@ public final class BookingPlanner {
         splits.length,
         i ->
             splits[i] =
-                createProvisionalSplit(regionIndexes[i], span, levelWatts[i], baselineWatts[i]));
+                createProvisionalSplit(
+                    regionIndexes[i], limits.get(i), span, levelWatts[i], baselineWatts[i]));
     return new Splitter.Feasible(List.of(splits));
   }
 
@@ -229,13 +277,17 @@ public final class BookingPlanner {
    * those do not cover the rest of the level, less is released.
    */
   private RegionSplit createProvisionalSplit(
-      int regionIndex, Span span, long[] levelWatts, long[] baselineWatts) {
+      int regionIndex,
+      BatteryLimits restricted,
+      Span span,
+      long[] levelWatts,
+      long[] baselineWatts) {
     Map<Direction, long[]> limitsByDirection = new EnumMap<>(Direction.class);
     LongFunction<long[]> limitSource =
         watts ->
             limitsByDirection.computeIfAbsent(
                 watts > 0 ? Direction.EXPORT : Direction.IMPORT,
-                direction -> listLimitWatts(regionIndex, span, direction));
+                direction -> listLimitWatts(regionIndex, restricted, span, direction));
     long[] setpointWatts = new long[levelWatts.length];
     long[] releasedWatts = new long[levelWatts.length];
     for (int point = 0; point < levelWatts.length; point++) {
@@ -259,13 +311,18 @@ public final class BookingPlanner {
    * Returns the power limits of the batteries that the region has throughout {@code span}: by
    * offset, and then for the arrivals.
    */
-  private long[] listLimitWatts(int regionIndex, Span span, Direction direction) {
+  private long[] listLimitWatts(
+      int regionIndex, BatteryLimits restricted, Span span, Direction direction) {
     var limits =
         LongArrayList.wrap(
             fleet
                 .getRegion(regionIndex)
                 .listLimitWatts(
                     direction, i -> i == regionIndex || span.endMillis() <= transferMillis));
+    for (int row = 0; row < restricted.offsets().length; row++) {
+      int offset = restricted.offsets()[row];
+      limits.set(offset, Math.min(limits.getLong(offset), restricted.getWatts(direction)[row]));
+    }
     for (int sourceIndex : fleet.listSourceIndexes(regionIndex)) {
       fleet
           .getRegion(sourceIndex)

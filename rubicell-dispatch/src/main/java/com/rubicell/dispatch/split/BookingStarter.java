@@ -1,8 +1,10 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
+import com.rubicell.dispatch.restriction.ReserveHolder;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
@@ -21,16 +23,22 @@ public final class BookingStarter {
    */
   static final int OVERLAP_MILLIS = 5_000;
 
+  private final LeaderLog log;
+  private final ReserveHolder reserves;
   private final DispatchState state;
   private final Schedule appendedSchedule;
   private final ResplitPlanner resplits;
   private final DeliveryCoordinator delivery;
 
   public BookingStarter(
+      LeaderLog log,
+      ReserveHolder reserves,
       DispatchState state,
       Schedule appendedSchedule,
       ResplitPlanner resplits,
       DeliveryCoordinator delivery) {
+    this.log = log;
+    this.reserves = reserves;
     this.state = state;
     this.appendedSchedule = appendedSchedule;
     this.resplits = resplits;
@@ -45,6 +53,11 @@ public final class BookingStarter {
     Level level = appendedSchedule.findLevelInForce(regionIndex, timeMillis).orElse(null);
     Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
     if (level == null) {
+      ReserveHolder.Outcome outcome =
+          reserves.holdIdleRegion(log, regionIndex, assignment, this::isStopRequested, timeMillis);
+      if (outcome != ReserveHolder.Outcome.NOTHING_TO_HOLD) {
+        return outcome == ReserveHolder.Outcome.APPENDED;
+      }
       return assignment == null
           ? stopArrivals(regionIndex, timeMillis)
           : stopAssignment(assignment, timeMillis);
@@ -76,9 +89,7 @@ public final class BookingStarter {
    * because a battery has missed the entry that ended them.
    */
   private boolean stopAssignment(Assignment assignment, long timeMillis) {
-    if (!assignment.holdsBatteryAfter(timeMillis)
-        && !delivery.isStopRequested(
-            new DeliveryKey(assignment.split().regionIndex(), assignment.setpointIndex()))) {
+    if (!assignment.holdsBatteryAfter(timeMillis) && !isStopRequested(assignment)) {
       return false;
     }
     appendStop(
@@ -99,6 +110,11 @@ public final class BookingStarter {
       appendStop(regionIndex, /* instructionIndex= */ 0, Long.MAX_VALUE, timeMillis);
     }
     return hasArrival;
+  }
+
+  private boolean isStopRequested(Assignment assignment) {
+    return delivery.isStopRequested(
+        new DeliveryKey(assignment.split().regionIndex(), assignment.setpointIndex()));
   }
 
   private void appendStop(

@@ -2,7 +2,7 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
-import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
@@ -23,22 +23,33 @@ final class HeldBatteries {
   private static final int MAX_EXTRAPOLATION_FACTOR = 4;
 
   private final Correction correction;
+
+  /** The batteries that a restriction holds, which count as running. */
+  private final BitSet reservedOffsets;
+
   private final BitSet previousOffsets;
   private final BitSet eligibleOffsets = new BitSet();
   private final long[][] membersByLinkClass;
 
   /** Batteries that moved into the region after the entry {@code startIndex} are not eligible. */
-  HeldBatteries(Region region, Correction correction, BitSet previousOffsets, long startIndex) {
+  HeldBatteries(
+      LimitedRegion region,
+      BitSet reservedOffsets,
+      Correction correction,
+      BitSet previousOffsets,
+      long startIndex) {
     this.correction = correction;
+    this.reservedOffsets = reservedOffsets;
     Capacity exports = computeCapacity(region, Direction.EXPORT, startIndex);
     Capacity imports = computeCapacity(region, Direction.IMPORT, startIndex);
     membersByLinkClass = exports.membersByLinkClass();
     for (int offset = 0; offset < exports.offsetCount(); offset++) {
       if ((exports.getWatts(offset) | imports.getWatts(offset)) != 0
-          && region.getCategory(offset) == RegionAvailability.AVAILABLE) {
+          && region.region().getCategory(offset) == RegionAvailability.AVAILABLE) {
         eligibleOffsets.set(offset);
       }
     }
+    eligibleOffsets.or(reservedOffsets);
     this.previousOffsets = (BitSet) previousOffsets.clone();
     this.previousOffsets.and(eligibleOffsets);
   }
@@ -56,6 +67,7 @@ final class HeldBatteries {
           case ROTATION ->
               previousCount - Math.max(0, previousCount - MIN_ROTATED_COUNT) / RELEASE_DIVISOR;
         };
+    keptCount = Math.max(keptCount, reservedOffsets.cardinality());
     int sign = Integer.signum(correction.homeWatts());
     long excessWatts =
         Arrays.stream(level.watts())
@@ -80,7 +92,7 @@ final class HeldBatteries {
     long homeWatts = Math.abs(correction.homeWatts());
     long meanWatts =
         setpoints.computePeakWatts(correction.homeWatts() > 0 ? Direction.EXPORT : Direction.IMPORT)
-            / runningCount;
+            / Math.max(1, runningCount - reservedOffsets.cardinality());
     long extraCount =
         (runningCount - heldCount - 1)
             * homeWatts
@@ -112,8 +124,8 @@ final class HeldBatteries {
     return heldOffsets;
   }
 
-  /** Returns the offsets that have power at any point. */
-  static BitSet findRunningOffsets(int[][] setpointsByPoint) {
+  /** Returns the offsets that have power at any point, or that a restriction holds. */
+  BitSet findRunningOffsets(int[][] setpointsByPoint) {
     long[] words = new long[Math.ceilDiv(setpointsByPoint[0].length, Long.SIZE)];
     Arrays.stream(setpointsByPoint)
         .distinct()
@@ -123,10 +135,13 @@ final class HeldBatteries {
                 words[offset / Long.SIZE] |= (setpoints[offset] != 0 ? 1L : 0L) << offset;
               }
             });
-    return BitSet.valueOf(words);
+    BitSet offsets = BitSet.valueOf(words);
+    offsets.or(reservedOffsets);
+    return offsets;
   }
 
-  private static Capacity computeCapacity(Region region, Direction direction, long startIndex) {
+  private static Capacity computeCapacity(
+      LimitedRegion region, Direction direction, long startIndex) {
     return region.computeResplitCapacity(
         direction, Splitter.MIN_HORIZON_MILLIS, startIndex, /* countsPresentLevel= */ true);
   }

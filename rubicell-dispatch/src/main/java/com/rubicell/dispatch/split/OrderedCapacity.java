@@ -2,13 +2,13 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Proportions;
-import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.WaterFilling;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /** Restricts a split to the batteries whose use leaves the most energy for later bookings. */
 final class OrderedCapacity {
@@ -22,20 +22,21 @@ final class OrderedCapacity {
    * @param joulesByGroup if not empty, the proportions in which groups of batteries share the power
    */
   static Capacity selectBatteries(
-      Region region,
+      IntToLongFunction groupKeySource,
       Capacity limits,
       long[] joules,
       Long2LongMap joulesByGroup,
       long requiredWatts,
       long durationMillis) {
     long seconds = Math.ceilDiv(durationMillis, 1000);
-    long[] watts = region.listLimitWatts(limits.direction(), _ -> true);
+    long[] watts = new long[limits.offsetCount()];
+    Arrays.setAll(watts, limits::getWatts);
     long[] maxShares = new long[limits.offsetCount()];
     Arrays.setAll(maxShares, i -> isDeprioritized(limits, i) ? 0 : limits.getWatts(i) * seconds);
     long[] shares = new long[maxShares.length];
     long missingJoules = requiredWatts * seconds;
     if (!joulesByGroup.isEmpty()) {
-      fillGroups(shares, region, joulesByGroup, missingJoules, maxShares, joules, watts);
+      fillGroups(shares, groupKeySource, joulesByGroup, missingJoules, maxShares, joules, watts);
       missingJoules -= Arrays.stream(shares).sum();
     }
     // The second pass takes energy that the batteries are not sure to have.
@@ -65,7 +66,7 @@ final class OrderedCapacity {
 
   private static void fillGroups(
       long[] shares,
-      Region region,
+      IntToLongFunction groupKeySource,
       Long2LongMap joulesByGroup,
       long requiredJoules,
       long[] maxShares,
@@ -76,7 +77,7 @@ final class OrderedCapacity {
     for (int offset = 0; offset < shares.length; offset++) {
       if (maxShares[offset] > 0) {
         offsetsByGroup
-            .computeIfAbsent(region.getGroupKey(offset), _ -> new IntArrayList())
+            .computeIfAbsent(groupKeySource.applyAsLong(offset), _ -> new IntArrayList())
             .add(offset);
       }
     }

@@ -6,7 +6,9 @@ import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.IntColumn;
@@ -82,7 +84,8 @@ public final class ResplitPlanner {
     this.state = state;
     this.appendedSchedule = appendedSchedule;
     this.fleetChanges = fleetChanges;
-    starter = new BookingStarter(state, appendedSchedule, this, delivery);
+    starter =
+        new BookingStarter(log, splitter.getReserves(), state, appendedSchedule, this, delivery);
     startMillis = log.getTimeMillis();
     this.corrections = corrections;
   }
@@ -129,7 +132,11 @@ public final class ResplitPlanner {
     }
     Correction correction =
         corrections.selectCorrection(regionIndex, accepted.profile(), timeMillis);
-    Schedule.Level level = accepted.getRemainder(timeMillis, assignment.profile().getEndMillis());
+    Schedule.Level level =
+        SetpointLimits.shortenLevel(
+            state,
+            accepted.getRemainder(timeMillis, assignment.profile().getEndMillis()),
+            timeMillis);
     Profile remainder =
         correction
             .applyHeldCount(assignment.split().countHeld())
@@ -153,7 +160,12 @@ public final class ResplitPlanner {
               needsRefinement(assignment) || omitsArrival(region, assignment)
                   ? Misfit.MATERIAL
                   : assessMisfit(
-                      region, remainder, correction.trimThousandths(), assignment, timeMillis));
+                      SetpointLimits.limitRegion(
+                          state, regionIndex, timeMillis, remainder.getEndMillis()),
+                      remainder,
+                      correction.trimThousandths(),
+                      assignment,
+                      timeMillis));
       lastCheckByRegion.put(regionIndex, check);
       hasReadBatteries = true;
     }
@@ -217,7 +229,7 @@ public final class ResplitPlanner {
    * power is compared too.
    */
   private static Misfit assessMisfit(
-      Region region,
+      LimitedRegion region,
       Profile level,
       int trimThousandths,
       Schedule.Assignment assignment,
@@ -243,7 +255,7 @@ public final class ResplitPlanner {
     Profile assigned = assignment.profile().dropSegmentsBefore(timeMillis);
     int droppedPointCount = assignment.profile().watts().length - assigned.watts().length;
     // Small setpoints are gathered at each point, so the peak may omit a battery that runs later.
-    if (region.hasSetpointOutOfService(assignment.split(), droppedPointCount)) {
+    if (region.region().hasSetpointOutOfService(assignment.split(), droppedPointCount)) {
       return Misfit.OUT_OF_SERVICE;
     }
     Misfit misfit = Misfit.NONE;
@@ -291,7 +303,34 @@ public final class ResplitPlanner {
     Correction correction =
         corrections.selectCorrection(level.regionIndex(), level.profile(), timeMillis);
     appendSplit(
-        level, splitter.splitLevel(level, startIndex, correction, cause, timeMillis), timeMillis);
+        level,
+        splitter.splitLevel(
+            SetpointLimits.shortenLevel(state, level, timeMillis),
+            startIndex,
+            correction,
+            cause,
+            timeMillis),
+        timeMillis);
+  }
+
+  /**
+   * Replaces applied setpoints of the level in force, unless newer ones are on their way. {@link
+   * BookingStarter} replaces any others.
+   */
+  public void replaceAssignment(Schedule.Assignment assignment, long timeMillis) {
+    int regionIndex = assignment.split().regionIndex();
+    if (log.findUnappliedAssignment(regionIndex).isEmpty()
+        && !fleetChanges.isChangeDue(regionIndex, timeMillis)) {
+      appendedSchedule
+          .findLevelInForce(regionIndex, timeMillis)
+          .filter(state.getSchedule()::isAssigned)
+          .ifPresent(
+              level ->
+                  appendResplit(
+                      level.getRemainder(timeMillis, assignment.profile().getEndMillis()),
+                      assignment.startIndex(),
+                      timeMillis));
+    }
   }
 
   private boolean startRotationIfDue(int regionIndex, int sign, long timeMillis) {

@@ -3,8 +3,9 @@ package com.rubicell.dispatch.split;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
-import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.LimitedRegion;
+import com.rubicell.dispatch.restriction.ReserveHolder;
+import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.DictionaryEncoder;
@@ -43,6 +44,7 @@ public final class Splitter {
   private final Correction.Source corrections;
   private final LongFunction<BookingPlanner> plannerSource;
   private final BookingGuard bookings;
+  private final ReserveHolder reserves;
   private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
 
   /** A region's latest split, which may not be applied yet, and when its last two levels began. */
@@ -67,6 +69,7 @@ public final class Splitter {
       LongFunction<BookingPlanner> plannerSource) {
     this.plannerSource = plannerSource;
     bookings = new BookingGuard(state, plannerSource);
+    reserves = new ReserveHolder(state);
     this.corrections = corrections;
     this.state = state;
     this.parallelLoop = parallelLoop;
@@ -95,9 +98,27 @@ public final class Splitter {
   /** Setpoints that sum to {@code profile}, for the part {@code level} of an accepted level. */
   private record Draft(Profile level, Profile profile, int[][] setpointsByPoint) {}
 
+  /** What restrictions allow one split, and the batteries that they make it hold. */
+  private record Allowance(LimitedRegion region, BitSet reservedOffsets) {}
+
+  public ReserveHolder getReserves() {
+    return reserves;
+  }
+
+  private Allowance createAllowance(int regionIndex, Profile level, long timeMillis) {
+    return new Allowance(
+        SetpointLimits.limitRegion(state, regionIndex, timeMillis, level.getEndMillis()),
+        level.isStop()
+            ? new BitSet()
+            : reserves.listHeldOffsets(regionIndex, timeMillis, level.getEndMillis()));
+  }
+
   /** Splits an instruction that starts now, and must be feasible for its whole duration. */
   public Result splitInstruction(int[] regionIndexes, Profile profile) {
-    Fleet fleet = state.getFleet();
+    List<Allowance> allowances =
+        Arrays.stream(regionIndexes)
+            .mapToObj(index -> createAllowance(index, profile, profile.startMillis()))
+            .toList();
     int regionCount = regionIndexes.length;
     ParallelLoop loop = selectLoop(regionIndexes, profile);
     Capacity[][] capacities = new Capacity[regionCount][Direction.values().length];
@@ -114,9 +135,7 @@ public final class Splitter {
                       regionCount,
                       i -> {
                         Capacity capacity =
-                            fleet
-                                .getRegion(regionIndexes[i])
-                                .computeCapacity(direction, durationMillis);
+                            allowances.get(i).region().computeCapacity(direction, durationMillis);
                         capacities[i][getCapacityIndex(direction.getSign())] = capacity;
                         regionWatts[i] = capacity.totalWatts();
                       });
@@ -142,10 +161,11 @@ public final class Splitter {
     loop.runIterations(
         regionCount,
         i -> {
-          Region region = fleet.getRegion(regionIndexes[i]);
+          LimitedRegion region = allowances.get(i).region();
           LevelSplit result =
               splitWithHomes(
                   regionIndexes[i],
+                  allowances.get(i),
                   histories.get(i),
                   levels[i],
                   regionCorrections[i],
@@ -175,7 +195,8 @@ public final class Splitter {
   }
 
   /** Adds to {@code capacities} a direction that only the released output makes necessary. */
-  private static Profile limitToCapacity(Region region, Profile profile, Capacity[] capacities) {
+  private static Profile limitToCapacity(
+      LimitedRegion region, Profile profile, Capacity[] capacities) {
     long[] watts = profile.watts().clone();
     for (int point = 0; point < watts.length; point++) {
       if (watts[point] != 0) {
@@ -206,8 +227,10 @@ public final class Splitter {
       long timeMillis) {
     int regionIndex = accepted.regionIndex();
     boolean isOrdered = bookings.prepareResplit(accepted, startIndex, cause, timeMillis);
+    Allowance allowance = createAllowance(regionIndex, accepted.profile(), timeMillis);
     return splitWithHomes(
         regionIndex,
+        allowance,
         cause == Cause.NEW_LEVEL ? beginLevel(regionIndex, timeMillis) : getHistory(regionIndex),
         accepted.profile(),
         correction,
@@ -217,6 +240,7 @@ public final class Splitter {
         applied ->
             draftResplit(
                 regionIndex,
+                allowance.region(),
                 applied.computeRemainder(accepted.profile(), timeMillis),
                 startIndex,
                 applied.trimThousandths(),
@@ -227,6 +251,7 @@ public final class Splitter {
 
   private Draft draftResplit(
       int regionIndex,
+      LimitedRegion region,
       Profile remainder,
       long startIndex,
       int trimThousandths,
@@ -234,7 +259,6 @@ public final class Splitter {
       boolean isOrdered,
       long timeMillis) {
     Profile level = remainder.addTrim(trimThousandths);
-    Region region = state.getFleet().getRegion(regionIndex);
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] limitWatts = new long[capacities.length];
     for (Direction direction : Direction.values()) {
@@ -281,7 +305,7 @@ public final class Splitter {
               Direction direction = watts > 0 ? Direction.EXPORT : Direction.IMPORT;
               return column.scaleToDeliverable(
                   Math.abs(watts),
-                  offset -> region.getUsableJoules(offset, direction),
+                  offset -> region.region().getUsableJoules(offset, direction),
                   level.computeFullPowerMillis(direction, timeMillis));
             },
             timeMillis));
@@ -289,7 +313,11 @@ public final class Splitter {
 
   /** Returns the capacity for the longest horizon over which it reaches {@code peakWatts}. */
   private static Capacity selectCapacity(
-      Region region, Direction direction, long peakWatts, long fullPowerMillis, long startIndex) {
+      LimitedRegion region,
+      Direction direction,
+      long peakWatts,
+      long fullPowerMillis,
+      long startIndex) {
     long horizonMillis = Math.max(MIN_HORIZON_MILLIS, fullPowerMillis);
     // The setpoints stay within the energy that an acceptance counts, if that suffices.
     Capacity capacity =
@@ -332,10 +360,12 @@ public final class Splitter {
 
   /**
    * Drafts setpoints until they need no more batteries than were assumed to be held, and encodes
-   * them. Without homes, the first draft is final and no battery is named as held.
+   * them. Without homes, the first draft is final and only batteries at a reserve are named as
+   * held.
    */
   private LevelSplit splitWithHomes(
       int regionIndex,
+      Allowance allowance,
       RegionHistory history,
       Profile level,
       Correction correction,
@@ -350,20 +380,23 @@ public final class Splitter {
                 .map(newer -> newer.split().decodeHeld())
                 .orElse(history.heldOffsets);
     Draft draft;
-    int heldCount = 0;
-    if (correction.homeWatts() == 0 && heldOffsets.isEmpty()) {
+    BitSet reservedOffsets = allowance.reservedOffsets();
+    int heldCount = reservedOffsets.cardinality();
+    if (correction.homeWatts() == 0
+        && (heldOffsets.isEmpty() || heldOffsets.equals(reservedOffsets))) {
       draft = drafter.apply(correction);
+      heldOffsets = reservedOffsets;
     } else {
       var held =
           new HeldBatteries(
-              state.getFleet().getRegion(regionIndex), correction, heldOffsets, startIndex);
+              allowance.region(), reservedOffsets, correction, heldOffsets, startIndex);
       heldCount = held.computeMinCount(level, cause);
       draft = drafter.apply(correction.applyHeldCount(heldCount));
-      BitSet runningOffsets = HeldBatteries.findRunningOffsets(draft.setpointsByPoint());
+      BitSet runningOffsets = held.findRunningOffsets(draft.setpointsByPoint());
       while (runningOffsets.cardinality() > heldCount) {
         heldCount = held.extrapolateCount(heldCount, runningOffsets, draft.profile());
         draft = drafter.apply(correction.applyHeldCount(heldCount));
-        runningOffsets = HeldBatteries.findRunningOffsets(draft.setpointsByPoint());
+        runningOffsets = held.findRunningOffsets(draft.setpointsByPoint());
       }
       heldOffsets = held.selectOffsets(runningOffsets, heldCount);
     }

@@ -87,6 +87,14 @@ public final class OperatorRun {
               return true;
             });
       }
+      if (!workload.restrictions().isEmpty()) {
+        changes.startTask(
+            () -> {
+              RestrictionRun.addRestrictions(
+                  cluster, workload.restrictions(), startNanos, historyDirectory);
+              return true;
+            });
+      }
       List<ScheduledInstruction> instructions = createWarmUp(warmUpSeconds);
       instructions.addAll(workload.instructions());
       instructions.sort(Comparator.comparingLong(ScheduledInstruction::offsetMillis));

@@ -107,6 +107,10 @@ public final class HistoryChecker {
     new SetpointCheck(
             workload.fleet(), operator.instructions(), journal, spans, options, violations)
         .checkHistories(historyDirectory, endNanos, report);
+    if (!workload.restrictions().isEmpty()) {
+      new RestrictionCheck(workload, options.settings().deliveryWindowMillis(), violations)
+          .checkHistories(historyDirectory, operator.startNanos(), endNanos, report);
+    }
     new DeliveryMeasurement(
             workload, operator.instructions(), journal, options.hasLinkDelay(), endNanos)
         .addFigures(historyDirectory, report);

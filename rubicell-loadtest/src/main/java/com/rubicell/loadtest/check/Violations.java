@@ -33,7 +33,9 @@ public final class Violations {
     P4_NOT_REPRODUCED,
     P4_RULESET_CHANGED,
     P5_ANSWER_CHANGED,
-    P5_READING_NOT_ACCEPTED
+    P5_READING_NOT_ACCEPTED,
+    R1_LIMIT_EXCEEDED,
+    R1_OPT_OUT_IGNORED
   }
 
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);

@@ -115,7 +115,23 @@ final class SimulatedBattery implements BatteryDevice {
     }
     thread.recorder.recordSetpoint(
         row, nowNanos, setpoint.setpointIndex(), setpoint.pointWatts(0), isApplied && !isRepeat);
+    if (isApplied && !isRepeat) {
+      recordProfile(setpoint);
+    }
     return result;
+  }
+
+  private void recordProfile(SetpointView setpoint) {
+    boolean isConstant = true;
+    for (int point = 1; point < setpoint.pointCount(); point++) {
+      isConstant &= setpoint.pointWatts(point) == setpoint.pointWatts(0);
+    }
+    for (int point = 0; point < setpoint.pointCount() && !isConstant; point++) {
+      thread.recorder.recordProfilePoint(
+          row,
+          toTimeNanos(setpoint.startUptimeMillis() + setpoint.pointOffsetMillis(point)),
+          setpoint.pointWatts(point));
+    }
   }
 
   @Override

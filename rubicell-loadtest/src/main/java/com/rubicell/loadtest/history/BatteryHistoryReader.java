@@ -82,6 +82,8 @@ public final class BatteryHistoryReader {
           entryIndex += readLong();
           recorder.recordContinuation(row, time, entryIndex, readInt(), readInt());
         }
+        case BatteryHistoryWriter.PROFILE_POINT ->
+            recorder.recordProfilePoint(row, time, readInt());
         case IDLE -> recorder.recordIdle(row, time);
         case READING_CREATED -> recorder.recordReadingCreated(row, time, second, readInt());
         case READING_ACKNOWLEDGED ->

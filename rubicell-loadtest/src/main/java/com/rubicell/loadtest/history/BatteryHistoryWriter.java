@@ -29,6 +29,7 @@ public final class BatteryHistoryWriter implements BatteryRecorder, Closeable {
   static final int READING_REFUSED = 8;
   static final int END = 9;
   static final int CONTINUATION = 10;
+  static final int PROFILE_POINT = 11;
 
   private static final int MAX_EVENT_BYTES = 64;
 
@@ -72,6 +73,12 @@ public final class BatteryHistoryWriter implements BatteryRecorder, Closeable {
     writeVarint(previousWatts);
     writeVarint(powerWatts);
     previousEntryIndex = entryIndex;
+  }
+
+  @Override
+  public void recordProfilePoint(int row, long timeNanos, int powerWatts) {
+    writeHeader(PROFILE_POINT, row, timeNanos);
+    writeVarint(powerWatts);
   }
 
   @Override

@@ -26,6 +26,13 @@ public interface BatteryRecorder {
       int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {}
 
   /**
+   * One point of the setpoint that the battery has just started, unless its power is constant.
+   *
+   * @param timeNanos the point's own time, which may be in the past or the future
+   */
+  default void recordProfilePoint(int row, long timeNanos, int powerWatts) {}
+
+  /**
    * The battery honoured a continuation to {@code entryIndex}, with these powers before and after
    * it.
    */

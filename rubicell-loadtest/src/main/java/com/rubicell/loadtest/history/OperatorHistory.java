@@ -19,7 +19,7 @@ import java.util.List;
 public record OperatorHistory(
     long startNanos, List<InstructionRecord> instructions, List<ObservedStatement> statements) {
   private static final String FILE_NAME = "operator-history.json";
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)

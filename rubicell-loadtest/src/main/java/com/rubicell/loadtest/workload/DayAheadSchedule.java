@@ -57,6 +57,6 @@ public final class DayAheadSchedule {
     }
     instructions.addAll(workload.instructions());
     instructions.sort(Comparator.comparingLong(ScheduledInstruction::offsetMillis));
-    return new Workload(workload.fleet(), instructions, workload.events());
+    return new Workload(workload.fleet(), instructions, workload.events(), workload.restrictions());
   }
 }

@@ -8,10 +8,30 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A fleet, the instructions sent to it in order of offset, and the events that disturb it. */
+/**
+ * A fleet, the instructions sent to it in order of offset, the events that disturb it, and its
+ * restrictions in order of offset.
+ */
 public record Workload(
-    List<FleetRow> fleet, List<ScheduledInstruction> instructions, List<WorkloadEvent> events) {
+    List<FleetRow> fleet,
+    List<ScheduledInstruction> instructions,
+    List<WorkloadEvent> events,
+    List<ScheduledRestriction> restrictions) {
   private static final int TRAILING_MILLIS = 2_000;
+
+  /** Creates a workload without restrictions. */
+  public Workload(
+      List<FleetRow> fleet, List<ScheduledInstruction> instructions, List<WorkloadEvent> events) {
+    this(fleet, instructions, events, List.of());
+  }
+
+  public Workload withFleet(List<FleetRow> rows) {
+    return new Workload(rows, instructions, events, restrictions);
+  }
+
+  public Workload withRestrictions(List<ScheduledRestriction> rows) {
+    return new Workload(fleet, instructions, events, rows);
+  }
 
   /** Returns the fleet's regions in order of first occurrence. */
   public List<String> listRegionIds() {
@@ -35,7 +55,10 @@ public record Workload(
   /** Returns a copy with {@code additionalEvents}. */
   public Workload addEvents(List<WorkloadEvent> additionalEvents) {
     return new Workload(
-        fleet, instructions, Stream.concat(events.stream(), additionalEvents.stream()).toList());
+        fleet,
+        instructions,
+        Stream.concat(events.stream(), additionalEvents.stream()).toList(),
+        restrictions);
   }
 
   /** Returns a copy in which each run of {@code batteriesPerHub} rows shares one hub. */
@@ -53,10 +76,13 @@ public record Workload(
                       row.capacityWattHours(),
                       row.initialChargeWattHours(),
                       row.linkRoundTripMillis(),
-                      Optional.of("hub-" + index / batteriesPerHub));
+                      Optional.of("hub-" + index / batteriesPerHub),
+                      row.reserveWattHours(),
+                      row.zoneId(),
+                      row.householdId());
                 })
             .toList();
-    return new Workload(rows, instructions, events);
+    return withFleet(rows);
   }
 
   /** Returns the first fleet row of each connection. Consecutive rows of one hub share one. */

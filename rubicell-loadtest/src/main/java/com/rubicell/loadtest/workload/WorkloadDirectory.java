@@ -21,12 +21,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Reads and writes {@code fleet.csv}, {@code instructions.csv} and the optional {@code events.csv}.
+ * Reads and writes {@code fleet.csv}, {@code instructions.csv} and the optional {@code events.csv}
+ * and {@code restrictions.csv}.
  */
 public final class WorkloadDirectory {
   private static final String FLEET_FILE = "fleet.csv";
   private static final String INSTRUCTIONS_FILE = "instructions.csv";
   private static final String EVENTS_FILE = "events.csv";
+  private static final String RESTRICTIONS_FILE = "restrictions.csv";
   private static final List<String> INSTRUCTION_COLUMNS =
       List.of(
           "offset_ms",
@@ -56,7 +58,15 @@ public final class WorkloadDirectory {
             .stream()
             .sorted(Comparator.comparingLong(ScheduledInstruction::offsetMillis))
             .toList();
-    Workload workload = new Workload(fleet, instructions, List.of());
+    Path restrictionsFile = directory.resolve(RESTRICTIONS_FILE);
+    var workload =
+        new Workload(
+            fleet,
+            instructions,
+            List.of(),
+            Files.exists(restrictionsFile)
+                ? ScheduledRestriction.readFile(restrictionsFile)
+                : List.of());
     Path eventsFile = directory.resolve(EVENTS_FILE);
     return Files.exists(eventsFile)
         ? workload.addEvents(EventsCsv.readEvents(eventsFile, workload.listRegionIds()))
@@ -67,7 +77,9 @@ public final class WorkloadDirectory {
     Files.createDirectories(directory);
     try (Writer fleet = Files.newBufferedWriter(directory.resolve(FLEET_FILE));
         Writer instructions = Files.newBufferedWriter(directory.resolve(INSTRUCTIONS_FILE));
-        Writer events = Files.newBufferedWriter(directory.resolve(EVENTS_FILE))) {
+        Writer events = Files.newBufferedWriter(directory.resolve(EVENTS_FILE));
+        Writer restrictions = Files.newBufferedWriter(directory.resolve(RESTRICTIONS_FILE))) {
+      ScheduledRestriction.writeRows(workload.restrictions(), restrictions);
       FleetCsv.write(workload.fleet(), fleet);
       EventsCsv.writeEvents(workload.events(), events);
       CsvWriter writer = new CsvWriter(instructions, INSTRUCTION_COLUMNS);

@@ -199,7 +199,7 @@ final class CsvTable {
     }
   }
 
-  private static String normalizeName(String name) {
+  static String normalizeName(String name) {
     return IGNORED_IN_NAMES.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 }

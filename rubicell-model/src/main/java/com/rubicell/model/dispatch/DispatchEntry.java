@@ -71,6 +71,10 @@ public sealed interface DispatchEntry
         CarriedLadders,
         MarketImportRecord,
         ZoneChange,
+        RestrictionAddition,
+        RestrictionEnd,
+        ZoneShares,
+        RestrictionGuarantee,
         HouseholdChange {
 
   /** Returns the type number for the entry's header. */

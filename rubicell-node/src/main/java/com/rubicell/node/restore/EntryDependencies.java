@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.HouseholdChange;
@@ -23,11 +24,13 @@ import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.RestrictionGuarantee;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.ZoneChange;
+import com.rubicell.model.dispatch.ZoneShares;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.settlement.RulesetTimeline;
 import java.util.Arrays;
@@ -77,6 +80,11 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case RatingChange change -> hasBatteries(change.batteryIndexes());
       case ReserveChange change -> hasBatteries(change.batteryIndexes());
       case ZoneChange change -> hasBatteries(change.batteryIndexes());
+      case RestrictionGuarantee guarantee ->
+          hasRegions(guarantee.atRisk().stream().mapToInt(EnergyDeficit::regionIndex), 0);
+      case ZoneShares shares ->
+          hasBatteries(shares.batteryIndexes())
+              && hasRegions(IntStream.of(shares.regionIndex()), 0);
       case HouseholdChange change -> hasBatteries(change.batteryIndexes());
       case RatingRestatement restatement ->
           restatement.firstBatteryIndex() + restatement.maxChargeWatts().length

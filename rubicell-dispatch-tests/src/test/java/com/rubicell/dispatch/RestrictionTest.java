@@ -1,0 +1,307 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.CommandResult;
+import com.rubicell.dispatch.request.DispatchReply.Rejected;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions;
+import com.rubicell.dispatch.request.RestrictionPage;
+import com.rubicell.dispatch.request.RestrictionsAdded;
+import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.RestrictionEnd;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One region, with the batteries in-0 to in-3 in the zone z, and out-0 to out-3 in none. */
+final class RestrictionTest {
+  private static final String CALLER = "administrator:test";
+  private static final long LEASE_MILLIS = 15_250;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final DispatchFixture fixture = new DispatchFixture(5);
+
+  @BeforeEach
+  void connectFleet() {
+    List<Row> rows =
+        IntStream.range(0, 8)
+            .mapToObj(i -> i < 4 ? createRow("in-" + i, "z") : createRow("out-" + (i - 4), ""))
+            .toList();
+    fixture.importRows(rows, false);
+    rows.forEach(row -> fixture.connectBattery(row.batteryId(), 12_500));
+    fixture.runForMillis(3_000);
+  }
+
+  @Test
+  void movesPowerOutOfALimitedZoneAndBackAtItsEnd() {
+    fixture.requireAccepted(fixture.createRequest("high", 36_000, "north"));
+    long requestMillis = getTimeMillis();
+    RestrictionsAdded answer = requireAdded(createLimit("limit", 0, 30_000, 7_001));
+    assertTrue(answer.guaranteedMillis()[0] >= requestMillis + LEASE_MILLIS);
+    assertTrue(answer.guaranteedMillis()[0] <= getTimeMillis() + LEASE_MILLIS);
+    fixture.runForMillis(1_000);
+    assertEquals(7_001, fixture.sumPowerWatts("in-"));
+    assertEquals(20_000, fixture.sumPowerWatts("out-"));
+    assertEquals(27_001, fixture.listRegions().getFirst().exportCapacityWatts());
+    fixture.runForMillis(30_000);
+    assertEquals(36_000, fixture.sumPowerWatts(""));
+  }
+
+  @Test
+  void acceptsExactlyTheLimitedCapacity() {
+    requireAdded(createLimit("loose", 0, HOUR_MILLIS, 9_000));
+    requireAdded(createLimit("tight", 0, HOUR_MILLIS, 6_000));
+    DispatchReply.Refused refusal =
+        assertInstanceOf(
+            DispatchReply.Refused.class,
+            fixture.submitRequest(fixture.createRequest("more", 26_001, "north")));
+    assertEquals(26_000, refusal.availableWatts());
+    fixture.requireAccepted(fixture.createRequest("all", 26_000, "north"));
+  }
+
+  @Test
+  void usesTheWholeZoneUntilShortlyBeforeALaterLimit() {
+    fixture.requireAccepted(fixture.createRequest("high", 40_000, "north"));
+    long startMillis = getTimeMillis() + 40_000;
+    assertEquals(
+        startMillis,
+        requireAdded(createLimit("later", 40_000, HOUR_MILLIS, 4_000)).guaranteedMillis()[0]);
+    fixture.runForMillis(startMillis - 10_000 - getTimeMillis());
+    assertEquals(20_000, fixture.sumPowerWatts("in-"));
+    // The limit needs neither a leader nor a message from now on.
+    fixture.getReplicas().forEach(replica -> replica.environment().crash());
+    fixture.runForMillis(9_500);
+    assertEquals(0, fixture.sumPowerWatts("in-"));
+  }
+
+  @Test
+  void lendsTheShareOfASilentBatteryOnlyAfterItsLeaseAlsoThroughAFailover() {
+    requireAdded(createLimit("limit", 0, HOUR_MILLIS, 8_000));
+    fixture.requireAccepted(fixture.createRequest("all", 28_000, "north"));
+    var silent = new TestInverter();
+    fixture.connectInverter("in-0", silent);
+    silent.chargeWattHours = 12_500;
+    silent.sendsReadings = false;
+    fixture.runForMillis(20_000);
+    assertEquals(2_000, silent.state.getPowerWatts(fixture.getUptimeMillis()));
+    fixture.disconnectBattery("in-0");
+    fixture.runForMillis(4_000);
+    fixture.restartReplica(fixture.awaitLeader());
+    fixture.simulation.runUntil(
+        () -> {
+          long watts = fixture.sumPowerWatts("in-");
+          assertTrue(watts + silent.state.getPowerWatts(fixture.getUptimeMillis()) <= 8_000);
+          return watts == 8_000;
+        },
+        Duration.ofSeconds(40));
+  }
+
+  @Test
+  void lendsAtOnceInAnIdleRegionAndKeepsSharesDeliverable() {
+    requireAdded(createLimit("limit", 0, HOUR_MILLIS, 250));
+    fixture.disconnectBattery("in-2");
+    fixture.disconnectBattery("in-3");
+    fixture.runForMillis(7_000);
+    fixture.requireAccepted(fixture.createRequest("all", 20_250, "north"));
+    fixture.runForMillis(1_000);
+    assertEquals(125, fixture.sumPowerWatts("in-0"));
+  }
+
+  @Test
+  void limitsABatteryThatJoinsTheZone() {
+    requireAdded(createLimit("limit", 0, HOUR_MILLIS, 8_000));
+    fixture.requireAccepted(fixture.createRequest("all", 28_000, "north"));
+    fixture.importRows(List.of(createRow("out-0", "z")), true);
+    fixture.runForMillis(1_000);
+    assertEquals(8_000, fixture.sumPowerWatts("in-") + fixture.sumPowerWatts("out-0"));
+  }
+
+  @Test
+  void releasesABatteryThatOptsOut() {
+    TestInverter inverter = connectInverter("out-0", 12_500);
+    fixture.requireAccepted(fixture.createRequest("high", 34_000, "north"));
+    fixture.runForMillis(1_000);
+    assertTrue(isHeld(inverter));
+    requireAdded(createOptOut("away", 0, HOUR_MILLIS, "out-0"));
+    fixture.runForMillis(1_000);
+    assertFalse(isHeld(inverter));
+    assertEquals(34_000, fixture.sumPowerWatts(""));
+  }
+
+  @Test
+  void holdsABatteryAtItsReserveWithAndWithoutAnInstruction() {
+    TestInverter low = connectInverter("in-0", 8_500);
+    TestInverter high = connectInverter("in-1", 9_500);
+    requireAdded(
+        new Restriction(
+            "storm",
+            "z",
+            List.of(),
+            Optional.empty(),
+            getTimeMillis() + HOUR_MILLIS,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(8_000)));
+    fixture.runForMillis(1_000);
+    for (int second = 0; second < 40; second++) {
+      assertTrue(isHeld(low) && !isHeld(high), "after " + second + " s");
+      fixture.runForMillis(1_000);
+    }
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "short", getTimeMillis(), List.of("north"), 0, 30_000, 10));
+    fixture.runForMillis(2_000);
+    assertTrue(isHeld(low));
+    assertEquals(0, fixture.sumPowerWatts("in-0"));
+    high.chargeWattHours = 8_900;
+    fixture.runForMillis(12_000);
+    assertTrue(isHeld(low) && isHeld(high));
+    assertEquals(0, fixture.sumPowerWatts(""));
+    fixture.appendEntry(new RestrictionEnd(CALLER, List.of("storm")));
+    fixture.runForMillis(2_000);
+    assertFalse(isHeld(low) || isHeld(high));
+  }
+
+  @Test
+  void reportsTheBookingThatItPutsAtRiskAndReducesOnlyTheOffersThatItOverlaps() {
+    long startMillis = getTimeMillis() + 2 * HOUR_MILLIS;
+    requireAdded(createOptOut("away", 2 * HOUR_MILLIS, 3 * HOUR_MILLIS, "out-0"));
+    assertEquals(35_000, queryOffer(startMillis));
+    assertEquals(40_000, queryOffer(startMillis - 600_000));
+    long bookingIndex =
+        fixture
+            .requireAccepted(
+                new InstructionRequest(
+                    "evening",
+                    getTimeMillis(),
+                    List.of("north"),
+                    0,
+                    Optional.of(startMillis),
+                    new int[] {0, 1_800_000},
+                    new long[] {35_000, 35_000}))
+            .index();
+    List<EnergyDeficit> expected = List.of(new EnergyDeficit(bookingIndex, 0, 6_000));
+    assertEquals(
+        expected, requireAdded(createLimit("works", HOUR_MILLIS, 4 * HOUR_MILLIS, 8_000)).atRisk());
+    DispatchReply.EventStatus event = fixture.listEvents().getLast();
+    assertInstanceOf(DispatchEvent.RestrictionsChanged.class, event.event());
+    assertEquals(expected, event.getChange().atRisk());
+  }
+
+  @Test
+  void addsAllOrNoneAndAnswersARepeatAlike() {
+    Restriction limit = createLimit("limit", 0, HOUR_MILLIS, 8_000);
+    Rejected rejection =
+        assertInstanceOf(
+            Rejected.class, addRestrictions(limit, createOptOut("away", 0, HOUR_MILLIS, "nobody")));
+    assertEquals("away", rejection.batteryErrors().getFirst().batteryId());
+    assertEquals(List.of(), listIds());
+    RestrictionsAdded first = requireAdded(limit);
+    fixture.getReplicas().forEach(fixture::restartReplica);
+    RestrictionsAdded repeat = requireAdded(limit);
+    assertEquals(List.of(1, 0), List.of(first.addedCount(), repeat.addedCount()));
+    assertEquals(first.guaranteedMillis()[0], repeat.guaranteedMillis()[0]);
+    Restriction other = createLimit("limit", 0, HOUR_MILLIS, 9_000);
+    assertInstanceOf(Rejected.class, addRestrictions(other));
+    assertInstanceOf(
+        Rejected.class, fixture.appendEntry(new RestrictionEnd(CALLER, List.of("limit", "typo"))));
+    assertEquals(List.of("limit"), listIds());
+    fixture.appendEntry(new RestrictionEnd(CALLER, List.of("limit")));
+    assertEquals(List.of(), listIds());
+    assertEquals(1, requireAdded(other).addedCount());
+  }
+
+  private TestInverter connectInverter(String batteryId, int chargeWattHours) {
+    var inverter = new TestInverter();
+    inverter.chargeWattHours = chargeWattHours;
+    inverter.sendsReadings = false;
+    fixture.connectInverter(batteryId, inverter);
+    fixture.runForMillis(4_000);
+    return inverter;
+  }
+
+  private boolean isHeld(TestInverter inverter) {
+    return inverter.state.isActive(fixture.getUptimeMillis());
+  }
+
+  private long queryOffer(long startMillis) {
+    return fixture
+        .runQuery(
+            new DispatchRequest.GetFleet(600, Optional.of(startMillis)),
+            DispatchReply.FleetStatus.class)
+        .regions()
+        .getFirst()
+        .exportCapacityWatts();
+  }
+
+  private List<String> listIds() {
+    return fixture
+        .runQuery(
+            new ListRestrictions(ListRestrictions.Filter.BATTERY_ID, "in-0", false, "", 10),
+            RestrictionPage.class)
+        .restrictions()
+        .stream()
+        .map(summary -> summary.restriction().restrictionId())
+        .toList();
+  }
+
+  private CommandResult addRestrictions(Restriction... restrictions) {
+    return fixture.appendEntry(new RestrictionAddition(CALLER, List.of(restrictions)));
+  }
+
+  private RestrictionsAdded requireAdded(Restriction restriction) {
+    CommandResult result = addRestrictions(restriction);
+    return assertInstanceOf(RestrictionsAdded.class, result, result::toString);
+  }
+
+  private Restriction createLimit(String id, long fromMillis, long toMillis, int exportWatts) {
+    return new Restriction(
+        id,
+        "z",
+        List.of(),
+        Optional.of(getTimeMillis() + fromMillis),
+        getTimeMillis() + toMillis,
+        Optional.of(exportWatts),
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  private Restriction createOptOut(String id, long fromMillis, long toMillis, String batteryId) {
+    return new Restriction(
+        id,
+        "",
+        List.of(batteryId),
+        Optional.of(getTimeMillis() + fromMillis),
+        getTimeMillis() + toMillis,
+        Optional.of(0),
+        Optional.of(0),
+        Optional.empty());
+  }
+
+  private long getTimeMillis() {
+    return fixture.simulation.getTimeMillis();
+  }
+
+  private static Row createRow(String batteryId, String zoneId) {
+    return new Row(
+        batteryId,
+        "north",
+        DispatchFixture.RATING,
+        Optional.empty(),
+        Optional.of(zoneId),
+        Optional.empty());
+  }
+}

@@ -1,0 +1,109 @@
+package com.rubicell.dispatch.restriction;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.fleet.BatteryLimits;
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.LimitedRegion;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule.Assignment;
+import com.rubicell.dispatch.schedule.Schedule.Level;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Span;
+import java.util.Arrays;
+
+/**
+ * Setpoints obey every restriction that overlaps their profile, for their whole duration. So none
+ * depends on a later entry, which a failure could delay.
+ */
+public final class SetpointLimits {
+  /** Setpoints are extended 5 s before they end, so they must last longer than that. */
+  private static final long MIN_DURATION_MILLIS = 8_000;
+
+  private SetpointLimits() {}
+
+  /** Returns the region as setpoints from {@code timeMillis} to {@code endMillis} may use it. */
+  public static LimitedRegion limitRegion(
+      DispatchState state, int regionIndex, long timeMillis, long endMillis) {
+    return new LimitedRegion(
+        state.getFleet().getRegion(regionIndex),
+        state
+            .getRestrictions()
+            .getSetpointLimits(regionIndex, new Span(timeMillis, Math.max(timeMillis, endMillis))));
+  }
+
+  /**
+   * Ends the profile of a re-split before the next restriction starts, unless the batteries that
+   * remain then have ample power for it.
+   */
+  public static Level shortenLevel(DispatchState state, Level level, long timeMillis) {
+    Profile profile = level.profile();
+    long endMillis = findEndMillis(state, level.regionIndex(), timeMillis, profile.getEndMillis());
+    if (endMillis == profile.getEndMillis()) {
+      return level;
+    }
+    LimitedRegion region =
+        limitRegion(state, level.regionIndex(), timeMillis, profile.getEndMillis());
+    if (Arrays.stream(Direction.values())
+        .allMatch(
+            direction ->
+                profile.computePeakWatts(direction) == 0
+                    || 2 * profile.computePeakWatts(direction)
+                        <= region.computeCapacity(direction, MIN_DURATION_MILLIS).totalWatts())) {
+      return level;
+    }
+    ProfilePoints points = profile.extractPoints(new Span(profile.startMillis(), endMillis));
+    return new Level(
+        level.regionIndex(),
+        level.instructionIndex(),
+        level.issuedAtMillis(),
+        new Profile(profile.startMillis(), points.offsetsMillis(), points.watts()),
+        level.span(),
+        level.setpointCount());
+  }
+
+  /** Returns the latest end, up to {@code maxEndMillis}, that avoids the next restriction. */
+  static long findEndMillis(
+      DispatchState state, int regionIndex, long timeMillis, long maxEndMillis) {
+    RestrictionLedger ledger = state.getRestrictions();
+    long marginMillis = RegionRestrictions.TIMING_MARGIN_MILLIS;
+    return ledger.isEmpty()
+        ? maxEndMillis
+        : Math.min(
+            maxEndMillis,
+            ledger
+                    .getRegion(regionIndex)
+                    .findNextStart(timeMillis + MIN_DURATION_MILLIS + marginMillis)
+                    .orElse(Span.INFINITE_MILLIS)
+                - marginMillis);
+  }
+
+  /** Returns whether a setpoint that has not ended exceeds its limit, or defies an opt-out. */
+  static boolean exceedsLimits(DispatchState state, Assignment assignment, long timeMillis) {
+    Profile profile = assignment.profile();
+    RegionSplit split = assignment.split();
+    if (timeMillis >= profile.getEndMillis()) {
+      return false;
+    }
+    BatteryLimits limits =
+        limitRegion(state, split.regionIndex(), timeMillis, profile.getEndMillis()).limits();
+    if (split.decodeHeld().intersects(limits.releasedOffsets())) {
+      return true;
+    }
+    int pointCount = profile.watts().length;
+    for (int point = pointCount - profile.dropSegmentsBefore(timeMillis).watts().length;
+        point < pointCount && !limits.isEmpty();
+        point++) {
+      int[] setpoints = split.decodeSetpoints(point);
+      for (int row = 0; row < limits.offsets().length; row++) {
+        int offset = limits.offsets()[row];
+        if (offset < setpoints.length
+            && (setpoints[offset] > limits.exportWatts()[row]
+                || -setpoints[offset] > limits.importWatts()[row])) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

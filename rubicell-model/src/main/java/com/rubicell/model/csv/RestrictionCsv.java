@@ -1,0 +1,148 @@
+package com.rubicell.model.csv;
+
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Restriction;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The file format of restrictions. */
+public final class RestrictionCsv {
+  public static final List<String> COLUMNS =
+      List.of(
+          "restriction_id",
+          "zone_id",
+          "battery_ids",
+          "start_at",
+          "end_at",
+          "max_export_w",
+          "max_import_w",
+          "reserve_wh");
+
+  private static final String ID_COLUMN = "restriction_id";
+  private static final String BATTERY_COLUMN = "battery_ids or battery_id";
+
+  /** {@code start_at} may be empty, but a misspelt column must not start a restriction at once. */
+  private static final List<String> REQUIRED_COLUMNS = List.of(ID_COLUMN, "start_at", "end_at");
+
+  private static final Pattern BATTERY_SEPARATOR = Pattern.compile("\\s*+\\|\\s*+");
+
+  /** No inverter follows a smaller setpoint, so a smaller value is in the wrong unit. */
+  private static final int MIN_VALUE = 100;
+
+  private RestrictionCsv() {}
+
+  /**
+   * Parses a file, or throws a {@link CsvException} that lists its invalid rows.
+   *
+   * @param errorById further errors to report, each at the line of that restriction
+   */
+  public static List<Restriction> parse(
+      String sourceName, byte[] content, Map<String, String> errorById) {
+    Set<String> ids = new HashSet<>();
+    return CsvReader.parse(
+        sourceName,
+        content,
+        REQUIRED_COLUMNS,
+        row -> {
+          String id = row.getIdentifier(ID_COLUMN);
+          if (!ids.add(id)) {
+            throw row.createError(ID_COLUMN, "must be unique");
+          }
+          if (errorById.containsKey(id)) {
+            throw new IllegalArgumentException(id + ": " + errorById.get(id));
+          }
+          return parseRow(
+              row,
+              row.hasValue("start_at")
+                  ? Optional.of(parseMillis(row, "start_at"))
+                  : Optional.empty(),
+              parseMillis(row, "end_at"));
+        });
+  }
+
+  public static void write(List<Restriction> restrictions, Appendable output) {
+    var writer = new CsvWriter(output, COLUMNS);
+    for (Restriction restriction : restrictions) {
+      writer.writeRow(
+          restriction.restrictionId(),
+          restriction.zoneId(),
+          String.join("|", restriction.batteryIds()),
+          restriction.startMillis().map(Instant::ofEpochMilli).map(String::valueOf).orElse(""),
+          Instant.ofEpochMilli(restriction.endMillis()).toString(),
+          restriction.maxExportWatts().map(String::valueOf).orElse(""),
+          restriction.maxImportWatts().map(String::valueOf).orElse(""),
+          restriction.reserveWattHours().map(String::valueOf).orElse(""));
+    }
+  }
+
+  /** Returns the ids of any file that has that column. */
+  public static List<String> parseIds(String sourceName, byte[] content) {
+    return CsvReader.parse(
+        sourceName, content, List.of(ID_COLUMN), row -> row.getIdentifier(ID_COLUMN));
+  }
+
+  /** Returns the columns of a valid file that have no effect. */
+  public static List<String> listIgnoredColumns(byte[] content) {
+    return CsvReader.listIgnoredColumns(content, REQUIRED_COLUMNS, COLUMNS).stream()
+        .filter(column -> !CsvTable.normalizeName(column).equals("batteryid"))
+        .toList();
+  }
+
+  /** Reads every column but the times. */
+  public static Restriction parseRow(CsvRow row, Optional<Long> startMillis, long endMillis) {
+    return requirePlausibleUnits(
+        new Restriction(
+            row.getIdentifier(ID_COLUMN),
+            row.getText("zone_id"),
+            row.hasValue(BATTERY_COLUMN)
+                ? List.of(BATTERY_SEPARATOR.split(row.getText(BATTERY_COLUMN)))
+                : List.of(),
+            startMillis,
+            endMillis,
+            parseValue(row, "max_export_w"),
+            parseValue(row, "max_import_w"),
+            parseValue(row, "reserve_wh")));
+  }
+
+  /** Returns {@code restriction}, unless a value seems to be in kilowatts or kilowatt-hours. */
+  public static Restriction requirePlausibleUnits(Restriction restriction) {
+    requirePlausibleValue("max_export_w", restriction.maxExportWatts(), "watts");
+    requirePlausibleValue("max_import_w", restriction.maxImportWatts(), "watts");
+    requirePlausibleValue("reserve_wh", restriction.reserveWattHours(), "watt-hours");
+    return restriction;
+  }
+
+  private static void requirePlausibleValue(String name, Optional<Integer> value, String unit) {
+    if (value.filter(number -> number > 0 && number < MIN_VALUE).isPresent()) {
+      throw new IllegalArgumentException(
+          name
+              + " is in "
+              + unit
+              + ", not kilo"
+              + unit
+              + ", and must be 0 or at least "
+              + MIN_VALUE
+              + ", but was "
+              + value.get());
+    }
+  }
+
+  private static long parseMillis(CsvRow row, String column) {
+    Instant time = row.getInstant(column);
+    if (time.isBefore(Instant.EPOCH)) {
+      throw row.createError(column, "must not be before 1970");
+    }
+    return time.toEpochMilli();
+  }
+
+  private static Optional<Integer> parseValue(CsvRow row, String column) {
+    return row.hasValue(column)
+        ? Optional.of(row.getInt(column, 0, BatteryRating.MAX_VALUE))
+        : Optional.empty();
+  }
+}

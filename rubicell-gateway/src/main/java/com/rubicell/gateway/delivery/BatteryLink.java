@@ -13,7 +13,7 @@ public final class BatteryLink {
   }
 
   /** From this input lag on, statuses arrive faster than the gateway reads its sockets. */
-  static final int BACKLOG_LAG_MILLIS = BatterySession.STATUS_INTERVAL_MILLIS;
+  static final int BACKLOG_LAG_MILLIS = SessionTiming.STATUS_INTERVAL_MILLIS;
 
   /** A round trip must leave this much of the delivery window for the age of the grant. */
   private static final int GRANT_AGE_ALLOWANCE_MILLIS = 50;

@@ -1,18 +1,18 @@
 package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.BatteryLease;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The leases that may outlast their sessions. A revocation must name their setpoints. */
 final class EndedSessionLeases {
   private record Expiry(int batteryIndex, long timeMillis) {}
 
   private final long holdTimeoutMillis;
-  private final Map<Integer, List<BatteryLease>> leasesByBattery = new LinkedHashMap<>();
+  private final Int2ObjectMap<List<BatteryLease>> leasesByBattery = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
 
   EndedSessionLeases(long holdTimeoutMillis) {

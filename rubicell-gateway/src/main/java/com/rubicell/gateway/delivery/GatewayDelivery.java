@@ -2,16 +2,13 @@ package com.rubicell.gateway.delivery;
 
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
-import com.rubicell.dispatch.delivery.message.BatteryLease;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
 import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
-import com.rubicell.dispatch.delivery.message.RetiringLeases;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.battery.ConfirmationResult;
-import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -20,7 +17,6 @@ import com.rubicell.protocol.NodeRole;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,13 +53,8 @@ public final class GatewayDelivery implements EnrolmentView {
   private final GatewayReporter reporter;
   private final SetpointSender sender;
   private final BatteryLookupClient lookupClient;
-  private final Supplier<List<NodeId>> gatewaySource;
-  private final EndedSessionLeases endedLeases;
-
-  /** What other gateways have sent as {@link RetiringLeases}. */
-  private final EndedSessionLeases peerLeases;
-
-  private @Nullable BatterySession[] sessionsByBattery = new BatterySession[0];
+  private final FormerLeaseRevoker revoker;
+  private final Int2ObjectMap<BatterySession> sessionsByBattery = new Int2ObjectOpenHashMap<>();
 
   private long appliedIndex;
   private long feedId = -1;
@@ -80,7 +69,6 @@ public final class GatewayDelivery implements EnrolmentView {
       LeaderTracker leaderTracker,
       BatterySink sink,
       Supplier<List<NodeId>> gatewaySource) {
-    this.gatewaySource = gatewaySource;
     this.environment = environment;
     this.settings = settings;
     this.sink = sink;
@@ -94,12 +82,9 @@ public final class GatewayDelivery implements EnrolmentView {
             environment, examiner, clock, regions, incarnation, this::getAppliedIndex);
     sender = new SetpointSender(environment, settings, clock, sink, regions, barrierReporter);
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
-    endedLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
-    peerLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
-    environment.registerHandler(
-        RetiringLeases.class,
-        Set.of(NodeRole.GATEWAY),
-        (_, message) -> message.leases().forEach(this::addPeerLease));
+    revoker =
+        new FormerLeaseRevoker(
+            environment, settings, clock, sink, gatewaySource, this::findSession);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
     environment.registerHandler(
         InstructionAnnouncement.class,
@@ -119,8 +104,7 @@ public final class GatewayDelivery implements EnrolmentView {
         TimeUnit.MILLISECONDS.toNanos(GatewayReporter.TICK_MILLIS),
         () -> {
           reporter.handleTick();
-          endedLeases.removeExpiredLeases(clock.getNowMillis());
-          peerLeases.removeExpiredLeases(clock.getNowMillis());
+          revoker.removeExpiredLeases();
           barrierReporter.broadcastReport();
         });
     leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
@@ -203,9 +187,6 @@ public final class GatewayDelivery implements EnrolmentView {
   public BatterySession attach(BatteryEnrolment enrolment, int handle) {
     int batteryIndex = enrolment.batteryIndex();
     closeSession(batteryIndex, "the battery connected again");
-    if (batteryIndex >= sessionsByBattery.length) {
-      sessionsByBattery = Arrays.copyOf(sessionsByBattery, batteryIndex + batteryIndex / 2 + 1);
-    }
     int groupNumber = sink.getWriteGroup(handle);
     BatterySession session =
         new BatterySession(
@@ -215,7 +196,7 @@ public final class GatewayDelivery implements EnrolmentView {
             groupNumber == BatterySink.NO_WRITE_GROUP
                 ? null
                 : writeGroups.computeIfAbsent(groupNumber, _ -> new WriteGroup()));
-    sessionsByBattery[batteryIndex] = session;
+    sessionsByBattery.put(batteryIndex, session);
     // A retired battery's session only uploads readings.
     session.isAttached = !enrolment.isRetired();
     if (session.isAttached) {
@@ -240,7 +221,7 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     int batteryIndex = session.getEnrolment().batteryIndex();
     if (session.equals(findSession(batteryIndex))) {
-      sessionsByBattery[batteryIndex] = null;
+      sessionsByBattery.remove(batteryIndex);
     }
   }
 
@@ -263,8 +244,8 @@ public final class GatewayDelivery implements EnrolmentView {
       long uptimeMillis,
       int stateOfChargeWattHours,
       StatusExtension extension) {
-    if (session.statusMillis == BatterySession.NO_TIME) {
-      endLeaseOfFormerOffset(session);
+    if (session.statusMillis == SessionTiming.NO_TIME) {
+      revoker.endLeaseOfFormerOffset(session);
     }
     if (!session.isAttached) {
       return;
@@ -274,10 +255,7 @@ public final class GatewayDelivery implements EnrolmentView {
     session.identity.recordStatus(bootId, uptimeMillis, nowMillis);
     session.recordStatus(stateOfChargeWattHours, extension, nowMillis);
     if (session.link.recordUptime(bootId, uptimeMillis, nowMillis)) {
-      session.abandonAttempts(Long.MAX_VALUE);
-      session.continuations.resolveAll(/* isHonoured= */ false);
-      session.servedIndex = 0;
-      session.appliedIndex = 0;
+      session.state.recordReboot();
     }
     if (!session.hasRecentReading(nowMillis) && !session.isAwaitingFirstReading(nowMillis)) {
       examiner.examineIfDue(session, nowMillis);
@@ -290,11 +268,9 @@ public final class GatewayDelivery implements EnrolmentView {
       BatterySession session, long second, int joules, long instructionIndex) {
     if (session.isAttached) {
       long nowMillis = clock.getNowMillis();
-      session.region.totals.beginMonitorChange(session);
       session.recordReading(second, joules, instructionIndex, nowMillis);
-      session.region.totals.endMonitorChange(session);
       examiner.examineIfDue(session, nowMillis);
-      if (session.servedIndex == 0) {
+      if (session.state.getServedIndex() == 0) {
         sender.queueIfUnserved(session, session.statusMillis);
       }
     }
@@ -336,7 +312,7 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private void handleAnnouncement(InstructionAnnouncement announcement) {
     barrierReporter.handleAnnouncement(announcement, this::getRegion);
-    sender.recordInstructions(announcement.instructionCount());
+    sender.scheduler.recordInstructions(announcement.instructionCount());
   }
 
   private void handleUpdate(NodeId source, GatewayUpdate update) {
@@ -362,7 +338,7 @@ public final class GatewayDelivery implements EnrolmentView {
         region.recordSkippedEntries(clock.getNowMillis() - clock.getInputLagMillis());
       }
       region.applyFeed(feed, settings.deliveryWindowMillis(), clock.getNowMillis());
-      sender.addWaitingRegion(region);
+      sender.scheduler.addWaitingRegion(region);
     }
     hasGap = false;
     updateSequence = update.sequence();
@@ -377,7 +353,7 @@ public final class GatewayDelivery implements EnrolmentView {
       reporter.startFeed(source, feedId);
     }
     update.receipt().ifPresent(reporter::handleReceipt);
-    sender.resumeSending();
+    sender.scheduler.resumeSending();
   }
 
   private void applyEnrolmentChanges(GatewayUpdate.EnrolmentChanges changes) {
@@ -386,8 +362,8 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     lookupClient.setFleetChangeIndex(changes.lastChangeIndex());
     barrierReporter.holdUntilGrantExpires();
-    shareRetiringLeases(changes.enrolments());
-    IntStream.of(changes.departedIndexes()).forEach(this::endLease);
+    revoker.shareRetiringLeases(changes.enrolments());
+    IntStream.of(changes.departedIndexes()).forEach(revoker::endLease);
     var departedIndexes = new BitSet();
     IntStream.of(changes.departedIndexes()).forEach(departedIndexes::set);
     var updatedIndexes = new BitSet();
@@ -404,14 +380,14 @@ public final class GatewayDelivery implements EnrolmentView {
         sender.enforceRating(session);
       } else {
         // The hub that the battery has left gets no later command for it.
-        endLease(enrolment.batteryIndex());
+        revoker.endLease(enrolment.batteryIndex());
       }
     }
     sink.flush();
     changes
         .batteryIndexes()
         .map(IntStream::of)
-        .orElseGet(() -> IntStream.range(0, sessionsByBattery.length))
+        .orElseGet(() -> IntStream.of(sessionsByBattery.keySet().toIntArray()).sorted())
         .filter(batteryIndex -> !updatedIndexes.get(batteryIndex))
         .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
     if (updatedIndexes.intersects(departedIndexes)) {
@@ -420,74 +396,9 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   private void leaveRegion(BatterySession session) {
-    session.continuations.resolveAll(/* isHonoured= */ false);
-    session.abandonAttempts(Long.MAX_VALUE);
+    session.state.recordDetachment();
     session.region.removeSession(session);
-    if (session.mayBeRunning()) {
-      endedLeases.addLease(session.describeLease(), clock.getNowMillis());
-    }
-  }
-
-  /** Stops the setpoint that the battery follows or is about to, at the next flush. */
-  private void endLease(int batteryIndex) {
-    BatterySession session = findSession(batteryIndex);
-    if (session != null) {
-      BatteryLease lease = session.describeLease();
-      LongStream.of(lease.setpointIndexes()).forEach(session.replacedIndexes::add);
-      revokeLease(lease, session, /* isUrgent= */ true);
-      // The session may not have sent the setpoint that the battery follows.
-      streamEarlierLeases(batteryIndex)
-          .forEach(earlier -> revokeLease(earlier, session, /* isUrgent= */ true));
-    }
-  }
-
-  /** Stops a battery that was moved or retired while this gateway could not reach it. */
-  private void endLeaseOfFormerOffset(BatterySession session) {
-    BatteryEnrolment enrolment = session.getEnrolment();
-    streamEarlierLeases(enrolment.batteryIndex())
-        .filter(lease -> enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex())
-        .forEach(lease -> revokeLease(lease, session, /* isUrgent= */ false));
-  }
-
-  private Stream<BatteryLease> streamEarlierLeases(int batteryIndex) {
-    return Stream.concat(
-        endedLeases.listLeases(batteryIndex).stream(),
-        peerLeases.listLeases(batteryIndex).stream());
-  }
-
-  /** Later leases end at the retirement by themselves; see {@link LeaseRenewer#extendLease}. */
-  private void shareRetiringLeases(List<BatteryEnrolment> enrolments) {
-    long leaseEndSecond = getJournalTimeMillis() / 1000 + settings.holdTimeoutSeconds();
-    List<BatteryLease> leases = new ArrayList<>();
-    for (BatteryEnrolment enrolment : enrolments) {
-      if (enrolment.retirementSecond() <= leaseEndSecond) {
-        leases.addAll(endedLeases.listLeases(enrolment.batteryIndex()));
-        BatterySession session = findSession(enrolment.batteryIndex());
-        if (session != null && session.mayBeRunning()) {
-          leases.add(session.describeLease());
-        }
-      }
-    }
-    if (!leases.isEmpty()) {
-      gatewaySource.get().stream()
-          .filter(peer -> !peer.equals(environment.getNodeId()))
-          .forEach(peer -> environment.send(peer, new RetiringLeases(leases)));
-    }
-  }
-
-  private void addPeerLease(BatteryLease lease) {
-    peerLeases.addLease(lease, clock.getNowMillis());
-    BatterySession session = findSession(lease.batteryIndex());
-    if (session != null && session.getEnrolment().isRetired()) {
-      revokeLease(lease, session, /* isUrgent= */ false);
-    }
-  }
-
-  private void revokeLease(BatteryLease lease, BatterySession recipient, boolean isUrgent) {
-    for (long index : lease.setpointIndexes()) {
-      sink.sendRenewal(
-          recipient, new LeaseRenewal(lease.bootId(), settings.epoch(), index, 0), isUrgent);
-    }
+    revoker.recordDeparture(session);
   }
 
   private void closeSession(int batteryIndex, String reason) {
@@ -499,7 +410,7 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   private @Nullable BatterySession findSession(int batteryIndex) {
-    return batteryIndex < sessionsByBattery.length ? sessionsByBattery[batteryIndex] : null;
+    return sessionsByBattery.get(batteryIndex);
   }
 
   private GatewayRegion getRegion(int regionIndex) {

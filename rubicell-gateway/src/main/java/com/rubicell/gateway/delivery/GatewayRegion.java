@@ -24,7 +24,7 @@ final class GatewayRegion {
   final FanOutQueue queue = new FanOutQueue();
 
   /** The totals of the interval in progress. */
-  ScanTotals totals = new ScanTotals();
+  RegionTotals totals = new RegionTotals();
 
   boolean hasRosterChanged;
   boolean hasNewBattery;
@@ -64,7 +64,7 @@ final class GatewayRegion {
   void removeSession(BatterySession session) {
     if (totals.examinedRows.get(session.row)) {
       // The sums cannot drop one battery, so the other sessions are examined again.
-      totals = new ScanTotals();
+      totals = new RegionTotals();
     }
     table.removeSession(session.row);
     rosterRows.clear(session.row);
@@ -85,7 +85,7 @@ final class GatewayRegion {
     statusToleranceMillis =
         (long) lateRows.cardinality() * OUTAGE_DIVISOR > table.attachedRows.cardinality()
             ? 0
-            : BatterySession.STATUS_INTERVAL_MILLIS;
+            : SessionTiming.STATUS_INTERVAL_MILLIS;
     for (int row = lateRows.nextSetBit(0); row >= 0; row = lateRows.nextSetBit(row + 1)) {
       if (!isStatusOverdue(row, inputMillis)) {
         continue;
@@ -229,7 +229,7 @@ final class GatewayRegion {
   }
 
   boolean isFinal(SetpointBatch batch) {
-    return !isCurrent(batch) && !batch.isAwaitingAnswers() && batch.unverified.isEmpty();
+    return !isCurrent(batch) && !batch.isAwaitingAnswers() && batch.unverifiedRows.isEmpty();
   }
 
   /** Returns the oldest superseded batch with a setpoint that can still start. */

@@ -19,9 +19,6 @@ final class GatewayReporter {
   /** Each region's totals cover this many ticks. */
   private static final int TOTALS_INTERVAL_TICKS = 10;
 
-  /** After a pause of this length, the last totals may count batteries that have left. */
-  private static final int MAX_TICK_AGE_MILLIS = 5000;
-
   /** An announcement waits for at most this many sessions to be examined. */
   private static final int SLICE_SESSION_COUNT = 2048;
 
@@ -105,7 +102,7 @@ final class GatewayReporter {
       }
       if (areTotalsDue(region)) {
         if (isAfterPause) {
-          region.totals = new ScanTotals();
+          region.totals = new RegionTotals();
         }
         dueRegions.addLast(region);
       }
@@ -117,8 +114,9 @@ final class GatewayReporter {
     return isAfterPause || (tickCount + region.regionIndex) % TOTALS_INTERVAL_TICKS == 0;
   }
 
+  /** After a long pause, the last totals may count batteries that have left. */
   private boolean areTotalsStale() {
-    return clock.getNowMillis() - tickMillis > MAX_TICK_AGE_MILLIS;
+    return clock.getNowMillis() - tickMillis > SessionTiming.SILENCE_TIMEOUT_MILLIS;
   }
 
   private void completeTotals() {
@@ -131,7 +129,7 @@ final class GatewayReporter {
         return;
       }
       region.totals.publishTo(reportSender, region);
-      region.totals = new ScanTotals();
+      region.totals = new RegionTotals();
       dueRegions.removeFirst();
     }
     finishTick();

@@ -49,23 +49,24 @@ final class InFlightSetpoints {
   boolean hasRoom(BatterySession session, long nowMillis) {
     // The missing answers are probably in the gateway's own backlog.
     if (clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
-        && !session.hasAttemptSince(nowMillis - BatteryLink.BACKLOG_LAG_MILLIS)) {
+        && !session.state.hasAttemptSince(nowMillis - BatteryLink.BACKLOG_LAG_MILLIS)) {
       return true;
     }
     BatteryLink link = session.link;
-    return session.getAttemptCount()
+    return session.state.getAttemptCount()
         <= (link.hasFailed() ? 0 : link.getMinRoundTripMillis() / PIPELINE_INTERVAL_MILLIS);
   }
 
   /** Returns false if the setpoint filled the slice. */
-  boolean sendSetpoint(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
+  boolean sendSetpoint(BatterySession session, SetpointBatch batch, long nowMillis) {
+    int row = session.row;
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
     long deadlineMillis =
         Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
-    long previousEndMillis = clock.toGatewayMillis(session.sent.getTimes().getEndMillis());
+    long previousEndMillis = clock.toGatewayMillis(session.state.sent.getTimes().getEndMillis());
     session.region.totals.beginMonitorChange(session);
-    if (session.appliedIndex != 0 && previousEndMillis < nowMillis) {
+    if (session.state.getAppliedIndex() != 0 && previousEndMillis < nowMillis) {
       session.monitor.recordCommand(ResponseMonitor.RELEASED, previousEndMillis);
     }
     long applyByUptimeMillis = link.toUptimeMillis(deadlineMillis);
@@ -80,15 +81,16 @@ final class InFlightSetpoints {
         batch.isHeld(row) ? holdUntilUptimeMillis : applyByUptimeMillis + 1);
     batch.copyProfile(row, setpoint);
 
-    session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
-    session.setIdle(false);
-    session.region.table.steadyWatts[row] = session.sent.getSteadyWatts();
     session.monitor.recordCommand(
         batch.isHeld(row) ? setpoint.interpolateWatts(elapsedMillis) : ResponseMonitor.RELEASED,
         nowMillis);
     session.region.totals.endMonitorChange(session);
-    session.addAttempt(times.setpointIndex(), applyByUptimeMillis, deadlineMillis, nowMillis);
-    batch.recordSent(deadlineMillis);
+    session.state.recordSetpoint(
+        batch,
+        applyByUptimeMillis,
+        deadlineMillis,
+        nowMillis,
+        clock.getJournalTimeMillis(nowMillis));
     limiter.recordSent(nowMillis);
     sentCount++;
     return sink.sendSetpoint(session, setpoint);
@@ -107,14 +109,14 @@ final class InFlightSetpoints {
 
   void completeAttempt(
       BatterySession session,
-      BatterySession.Attempt attempt,
+      long setpointIndex,
+      SetpointState.Attempt attempt,
       ConfirmationResult result,
       long nowMillis) {
-    SetpointBatch batch = session.region.getBatch(attempt.setpointIndex);
+    SetpointBatch batch = session.region.getBatch(setpointIndex);
     boolean isExpired = result == ConfirmationResult.EXPIRED;
     long roundTripMillis = nowMillis - attempt.sentMillis;
-    batch.recordConfirmed(
-        session.offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
+    session.state.recordAnswer(attempt, batch, result);
     session.link.recordAnswer(
         isExpired ? BatteryLink.Answer.EXPIRED : BatteryLink.Answer.APPLIED,
         roundTripMillis,
@@ -122,13 +124,8 @@ final class InFlightSetpoints {
         nowMillis,
         settings.deliveryWindowMillis());
     limiter.recordAnswer(isExpired, nowMillis);
-    if (result == ConfirmationResult.APPLIED) {
-      appliedCount++;
-      session.recordApplied(attempt.setpointIndex);
-    } else if (isExpired) {
-      expiredCount++;
-    }
-    session.removeAttempt(attempt);
+    appliedCount += result == ConfirmationResult.APPLIED ? 1 : 0;
+    expiredCount += isExpired ? 1 : 0;
     if (session.region.isSuperseded(batch)) {
       barrierReporter.scheduleCheck();
     }

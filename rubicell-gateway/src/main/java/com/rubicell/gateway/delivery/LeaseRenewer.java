@@ -30,13 +30,16 @@ final class LeaseRenewer {
   }
 
   boolean isRenewalDue(BatterySession session, long nowMillis) {
-    return session.appliedIndex != 0 && nowMillis - session.leaseMillis >= holdTimeoutMillis / 4;
+    return session.state.getAppliedIndex() != 0
+        && nowMillis - session.state.leaseMillis >= holdTimeoutMillis / 4;
   }
 
   void renewLeaseIfDue(BatterySession session, long nowMillis) {
     if (isRenewalDue(session, nowMillis) && clock.canSend(nowMillis)) {
       sink.sendRenewal(
-          session, createRenewal(session, session.appliedIndex, extendLease(session)), false);
+          session,
+          createRenewal(session, session.state.getAppliedIndex(), extendLease(session)),
+          false);
     }
   }
 
@@ -45,23 +48,22 @@ final class LeaseRenewer {
    * a late renewal would; see models/continuation.pml.
    */
   boolean canContinue(BatterySession session, SetpointBatch batch) {
-    long endMillis = Math.min(session.sent.getTimes().getEndMillis(), batch.times.getEndMillis());
+    long endMillis =
+        Math.min(session.state.sent.getTimes().getEndMillis(), batch.times.getEndMillis());
     return session.acceptsContinuations
         && clock.toGatewayMillis(endMillis) >= clock.getGrantMillis() + holdTimeoutMillis;
   }
 
   /** Returns false if the continuation filled the slice. */
-  boolean sendContinuation(BatterySession session, SetpointBatch batch, int row, long nowMillis) {
+  boolean sendContinuation(BatterySession session, SetpointBatch batch, long nowMillis) {
     long remainingMillis = clock.toGatewayMillis(batch.times.getEndMillis()) - nowMillis;
     var continuation =
         new Continuation(
-            createRenewal(session, session.appliedIndex, extendLease(session)),
+            createRenewal(session, session.state.getAppliedIndex(), extendLease(session)),
             batch.times.setpointIndex(),
             batch.times.instructionIndex(),
             session.link.toUptimeMillis(nowMillis) + remainingMillis);
-    session.sent.setSetpoint(batch, row, clock.getJournalTimeMillis(nowMillis));
-    session.replacedIndexes.add(session.appliedIndex);
-    session.appliedIndex = continuation.nextSetpointIndex();
+    session.state.recordContinuation(batch, nowMillis, clock.getJournalTimeMillis(nowMillis));
     return sink.sendContinuation(session, continuation);
   }
 
@@ -69,7 +71,7 @@ final class LeaseRenewer {
   boolean sendProbeIfDue(BatterySession session, long nowMillis) {
     // A gateway without a grant stays silent, so that its batteries time out and move to another.
     if (!session.link.needsProbe(nowMillis)
-        || session.probeSentMillis != BatterySession.NO_TIME
+        || session.probeSentMillis != SessionTiming.NO_TIME
         || !clock.canSend(nowMillis)) {
       return false;
     }
@@ -87,8 +89,8 @@ final class LeaseRenewer {
    * @return whether a command was queued for the next flush
    */
   boolean revokeSupersededLease(BatterySession session) {
-    if (!session.mayHoldLease()
-        || session.isFollowing(session.region.getLatestIndex())
+    if (!session.state.needsRevocation()
+        || session.state.isFollowing(session.region.getLatestIndex())
         || mayAwaitSetpoint(session)) {
       return false;
     }
@@ -103,15 +105,10 @@ final class LeaseRenewer {
 
   /** Stops the confirmed setpoint, and the unconfirmed ones below {@code endIndex}. */
   void revokeLeasesBelow(BatterySession session, long endIndex) {
-    if (session.appliedIndex != 0) {
-      sink.sendRenewal(session, createRenewal(session, session.appliedIndex, 0), true);
-      session.recordReplacedAsUnconfirmed();
-      session.replacedIndexes.add(session.appliedIndex);
-      session.appliedIndex = 0;
-    }
-    for (long index : session.drainUnconfirmedIndexes(endIndex)) {
+    for (long index = session.state.recordRevocation(endIndex);
+        index != 0;
+        index = session.state.recordRevocation(endIndex)) {
       sink.sendRenewal(session, createRenewal(session, index, 0), true);
-      session.replacedIndexes.add(index);
     }
   }
 
@@ -121,8 +118,8 @@ final class LeaseRenewer {
    */
   void requestStopIfNeeded(BatterySession session, long nowMillis) {
     GatewayRegion region = session.region;
-    if (session.isIdle()
-        || session.servedIndex == region.getLatestIndex()
+    if (session.state.isIdle()
+        || session.state.getServedIndex() == region.getLatestIndex()
         || session.link.isSlow()) {
       return;
     }
@@ -142,10 +139,11 @@ final class LeaseRenewer {
    * gateway could stop the battery.
    */
   long extendLease(BatterySession session) {
-    session.leaseMillis = clock.getGrantMillis();
+    session.state.leaseMillis = clock.getGrantMillis();
     long staggerMillis = holdTimeoutMillis / 5 * ((session.offset * 0x9E3779B9) >>> 22) / 1024;
     long driftMillis = Math.ceilDiv(holdTimeoutMillis, DeliveryTiming.DRIFT_DIVISOR);
-    long endMillis = session.leaseMillis + holdTimeoutMillis - Math.max(staggerMillis, driftMillis);
+    long endMillis =
+        session.state.leaseMillis + holdTimeoutMillis - Math.max(staggerMillis, driftMillis);
     BatteryEnrolment enrolment = session.getEnrolment();
     if (enrolment.isRetirementPending()) {
       long retirementMillis = clock.toGatewayMillis(enrolment.retirementSecond() * 1000);
@@ -169,8 +167,8 @@ final class LeaseRenewer {
     }
     return batch.containsRow(session.row)
         && !session.link.isSlow()
-        && session.sent.hasKeptPowerOf(session.appliedIndex)
-        && session.sent.hasSamePower(
+        && session.state.sent.hasKeptPowerOf(session.state.getAppliedIndex())
+        && session.state.sent.hasSamePower(
             batch, session.row, clock.getJournalTimeMillis(session.statusMillis));
   }
 

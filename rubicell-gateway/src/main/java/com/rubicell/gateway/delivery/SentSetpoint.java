@@ -41,6 +41,10 @@ final class SentSetpoint {
     return times;
   }
 
+  long getSetpointIndex() {
+    return times.setpointIndex();
+  }
+
   long getSentMillis() {
     return sentMillis;
   }

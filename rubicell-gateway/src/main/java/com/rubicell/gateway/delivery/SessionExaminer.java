@@ -1,5 +1,6 @@
 package com.rubicell.gateway.delivery;
 
+import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.BitSet;
@@ -12,9 +13,6 @@ import java.util.Objects;
  * end.
  */
 final class SessionExaminer {
-  /** A setpoint or probe that is not answered in this time is unconfirmed, and is sent again. */
-  private static final int ANSWER_TIMEOUT_MILLIS = 2000;
-
   private final GatewayClock clock;
   private final int windowMillis;
 
@@ -24,7 +22,7 @@ final class SessionExaminer {
   }
 
   void examineIfDue(BatterySession session, long nowMillis) {
-    ScanTotals totals = session.region.totals;
+    RegionTotals totals = session.region.totals;
     if (!totals.examinedRows.get(session.row)) {
       totals.examinedRows.set(session.row);
       updateState(session, nowMillis);
@@ -73,19 +71,18 @@ final class SessionExaminer {
     long limitMillis =
         nowMillis
             - session.link.computeInputLagMillis(clock.getInputLagMillis())
-            - ANSWER_TIMEOUT_MILLIS
+            - SessionTiming.ANSWER_TIMEOUT_MILLIS
             - windowMillis;
-    int attemptCount = session.getAttemptCount();
-    session.abandonAttempts(limitMillis);
-    if (session.continuations.hasTimedOut(inputMillis)) {
-      session.abandonContinuations();
+    boolean isSetpointUnanswered = session.state.recordAnswerTimeout(limitMillis);
+    if (session.state.hasContinuationBefore(inputMillis - DeliveryTiming.DEPRIORITIZATION_MILLIS)) {
+      session.state.recordContinuationTimeout();
     }
     boolean isProbeUnanswered =
-        session.probeSentMillis != BatterySession.NO_TIME && session.probeSentMillis < limitMillis;
+        session.probeSentMillis != SessionTiming.NO_TIME && session.probeSentMillis < limitMillis;
     if (isProbeUnanswered) {
-      session.probeSentMillis = BatterySession.NO_TIME;
+      session.probeSentMillis = SessionTiming.NO_TIME;
     }
-    if (isProbeUnanswered || session.getAttemptCount() < attemptCount) {
+    if (isProbeUnanswered || isSetpointUnanswered) {
       session.link.recordAnswer(
           BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, nowMillis, windowMillis);
     }

@@ -18,8 +18,8 @@ final class SetpointBatch {
   /** Whether the entry stops the whole region, as a cease does. */
   final boolean isStop;
 
-  /** The offsets in {@link UnverifiedContinuations}. */
-  final BitSet unverified = new BitSet();
+  /** The batteries whose outcome depends on a continuation that they may not have honoured. */
+  final BitSet unverifiedRows = new BitSet();
 
   private final DeadlineCounter deadlines;
   private final BitSet applied = new BitSet();
@@ -136,9 +136,9 @@ final class SetpointBatch {
     hasNewResults = true;
   }
 
-  void resolveContinuation(int offset, boolean isHonoured) {
-    if (unverified.get(offset)) {
-      unverified.clear(offset);
+  void resolveContinuation(int row, int offset, boolean isHonoured) {
+    if (unverifiedRows.get(row)) {
+      unverifiedRows.clear(row);
       (isHonoured ? continued : unconfirmed).set(offset);
       hasNewResults = true;
     }

@@ -12,11 +12,12 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The sums over the reporting sessions of one region, collected during one second. */
-final class ScanTotals {
-  /** A gateway stops counting a battery that has left after 5 s of silence and one scan. */
-  private static final int OVERLAP_MILLIS = 8000;
+final class RegionTotals {
+  /** A gateway stops counting a battery that has left after 5 s of silence and one interval. */
+  private static final int OVERLAP_MILLIS =
+      SessionTiming.SILENCE_TIMEOUT_MILLIS + 3 * SessionTiming.STATUS_INTERVAL_MILLIS;
 
-  private static final int OVERDUE_MILLIS = 1500;
+  private static final int OVERDUE_MILLIS = 3 * SessionTiming.STATUS_INTERVAL_MILLIS / 2;
 
   long meteredWatts;
   int reportingBatteryCount;
@@ -53,7 +54,10 @@ final class ScanTotals {
     }
     int outputWatts = 0;
     if (!hasReading) {
-      outputWatts = session.hasAppliedLastSent() ? session.sent.computeWatts(journalTimeMillis) : 0;
+      outputWatts =
+          session.state.hasAppliedLastSent()
+              ? session.state.sent.computeWatts(journalTimeMillis)
+              : 0;
     } else if (session.readingInstructionIndex != 0) {
       outputWatts = session.hasKnownCommand() ? session.monitor.outputWatts : session.meteredWatts;
     }
@@ -70,7 +74,7 @@ final class ScanTotals {
       monitoredRows.set(session.row);
       endMonitorChange(session);
     } else {
-      outputs.addUnmeteredBattery(session.hasAppliedLastSent() || !session.hasKnownCommand());
+      outputs.addUnmeteredBattery(session.state.hasAppliedLastSent() || !session.hasKnownCommand());
     }
   }
 

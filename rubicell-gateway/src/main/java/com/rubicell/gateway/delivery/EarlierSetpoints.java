@@ -1,0 +1,90 @@
+package com.rubicell.gateway.delivery;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * The setpoints that a battery may follow instead of the last confirmed one. One is
+ * <em>unconfirmed</em> if it needs a revocation, and <em>replaced</em> if it has had a revocation
+ * or a continuation. Neither command has an answer, and either may be lost.
+ */
+final class EarlierSetpoints {
+  /** The index of each replaced setpoint, and the negated index of each unconfirmed one. */
+  private long[] values = new long[2];
+
+  private int count;
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  boolean hasUnconfirmed() {
+    for (int position = 0; position < count; position++) {
+      if (values[position] < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  LongStream streamIndexes() {
+    return Arrays.stream(values, 0, count).map(Math::abs);
+  }
+
+  void addReplaced(long setpointIndex) {
+    internIndex(setpointIndex);
+  }
+
+  void addUnconfirmed(long setpointIndex) {
+    int position = internIndex(setpointIndex);
+    values[position] = -setpointIndex;
+  }
+
+  void markAllUnconfirmed() {
+    for (int position = 0; position < count; position++) {
+      values[position] = -Math.abs(values[position]);
+    }
+  }
+
+  /** Marks one unconfirmed setpoint below {@code endIndex} as replaced, and returns it or 0. */
+  long replaceUnconfirmed(long endIndex) {
+    for (int position = 0; position < count; position++) {
+      if (values[position] < 0 && -values[position] < endIndex) {
+        values[position] = -values[position];
+        return values[position];
+      }
+    }
+    return 0;
+  }
+
+  void removeReplacedBelow(long endIndex) {
+    removeBetween(0, endIndex);
+  }
+
+  void removeAllBelow(long endIndex) {
+    removeBetween(-endIndex, endIndex);
+  }
+
+  private void removeBetween(long lowerValue, long upperValue) {
+    int keptCount = 0;
+    for (int position = 0; position < count; position++) {
+      if (values[position] <= lowerValue || values[position] >= upperValue) {
+        values[keptCount++] = values[position];
+      }
+    }
+    count = keptCount;
+  }
+
+  private int internIndex(long setpointIndex) {
+    for (int position = 0; position < count; position++) {
+      if (Math.abs(values[position]) == setpointIndex) {
+        return position;
+      }
+    }
+    if (count == values.length) {
+      values = Arrays.copyOf(values, 2 * count);
+    }
+    values[count] = setpointIndex;
+    return count++;
+  }
+}

@@ -1,0 +1,270 @@
+package com.rubicell.gateway.delivery;
+
+import com.rubicell.protocol.Environment;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides in which order batteries are served.
+ *
+ * <p>A fan-out runs in slices, between which the node thread handles other input. So a barrier
+ * report never waits behind a fan-out, and setpoints that are superseded meanwhile are never sent.
+ */
+final class FanOutScheduler {
+  interface SessionServer {
+    /** Returns whether a setpoint or a continuation was sent. */
+    boolean serveSession(BatterySession session, SetpointBatch batch, long nowMillis);
+  }
+
+  /** Bounds the sessions visited in a slice when the sink does not end it, as with hubs. */
+  private static final int MAX_SLICE_SESSION_COUNT = 1000;
+
+  /**
+   * The clock's resolution, at which a held or rate-limited fan-out checks whether it may go on.
+   */
+  private static final long POLL_NANOS = 1_000_000;
+
+  private final Environment environment;
+  private final GatewayClock clock;
+  private final BatterySink sink;
+  private final List<GatewayRegion> regions;
+  private final SendLimiter limiter;
+  private final BurstHold burstHold;
+  private final SessionServer server;
+
+  /** The sessions that need something outside their region's fan-out, mostly a resend. */
+  private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
+
+  /** The sessions whose round trip does not fit in what remains of the grant. */
+  private final ArrayDeque<BatterySession> sessionsAwaitingGrant = new ArrayDeque<>();
+
+  /** Includes each region whose queue has rows. */
+  private final BitSet waitingRegionIndexes = new BitSet();
+
+  private boolean isSliceScheduled;
+  private boolean isPollScheduled;
+
+  // The state of the slice in progress.
+  private int remainingSessionCount;
+  private int minLinkClass;
+  private boolean isQueueTimeSlice;
+
+  FanOutScheduler(
+      Environment environment,
+      GatewayClock clock,
+      BatterySink sink,
+      List<GatewayRegion> regions,
+      SendLimiter limiter,
+      BurstHold burstHold,
+      SessionServer server) {
+    this.environment = environment;
+    this.clock = clock;
+    this.sink = sink;
+    this.regions = regions;
+    this.limiter = limiter;
+    this.burstHold = burstHold;
+    this.server = server;
+  }
+
+  void recordInstructions(int instructionCount) {
+    burstHold.recordInstructions(instructionCount, clock.getNowMillis());
+  }
+
+  void addWaitingRegion(GatewayRegion region) {
+    waitingRegionIndexes.set(region.regionIndex);
+  }
+
+  /** Continues sending after new setpoints or a new grant. */
+  void resumeSending() {
+    queuedSessions.addAll(sessionsAwaitingGrant);
+    sessionsAwaitingGrant.clear();
+    scheduleRemainingWork();
+  }
+
+  void queueSession(BatterySession session) {
+    session.isQueued = true;
+    queuedSessions.addLast(session);
+    scheduleSlice();
+  }
+
+  void queueUntilNextGrant(BatterySession session) {
+    if (!session.isQueued) {
+      session.isQueued = true;
+      sessionsAwaitingGrant.addLast(session);
+    }
+  }
+
+  /** Ends the slice in progress once the current write group is served. */
+  void endSlice() {
+    remainingSessionCount = 0;
+  }
+
+  /** The next slice also flushes the commands that are queued in the sink. */
+  void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
+      environment.schedule(0, this::sendSlice);
+    }
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      environment.schedule(
+          POLL_NANOS,
+          () -> {
+            isPollScheduled = false;
+            scheduleSlice();
+          });
+    }
+  }
+
+  private void scheduleRemainingWork() {
+    if (!queuedSessions.isEmpty() || findNextRegion() != null) {
+      scheduleSlice();
+    } else if (hasUnpausedRows()) {
+      schedulePoll();
+    }
+  }
+
+  private void sendSlice() {
+    isSliceScheduled = false;
+    long nowMillis = clock.getNowMillis();
+    if (limiter.mustWait(nowMillis)) {
+      schedulePoll();
+    } else if (clock.canSend(nowMillis)) {
+      fillSlice(nowMillis);
+      scheduleRemainingWork();
+    }
+    sink.flush();
+  }
+
+  private void fillSlice(long nowMillis) {
+    remainingSessionCount = MAX_SLICE_SESSION_COUNT;
+    minLinkClass = burstHold.computeMinLinkClass(nowMillis);
+    for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
+      regions.get(index).queue.releaseHeldRows(minLinkClass, nowMillis);
+    }
+    // Otherwise resends that keep expiring would hold up regions that have had no time slice.
+    isQueueTimeSlice = !isQueueTimeSlice || findNextRegion() == null;
+    while (isQueueTimeSlice && remainingSessionCount > 0 && !queuedSessions.isEmpty()) {
+      serveQueuedSession(queuedSessions.removeFirst(), nowMillis);
+    }
+    for (GatewayRegion region = findNextRegion();
+        region != null && remainingSessionCount > 0;
+        region = findNextRegion()) {
+      serveRegion(region, nowMillis);
+    }
+  }
+
+  /** Returns the region that is due first, preferring those in which a battery's power changes. */
+  private @Nullable GatewayRegion findNextRegion() {
+    GatewayRegion region = findEarliestRegion(/* isDeferred= */ false);
+    return region != null ? region : findEarliestRegion(/* isDeferred= */ true);
+  }
+
+  private @Nullable GatewayRegion findEarliestRegion(boolean isDeferred) {
+    GatewayRegion earliest = null;
+    for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
+      GatewayRegion region = regions.get(index);
+      if (region.queue.hasRows(isDeferred)
+          && !region.pause.isPaused()
+          && (earliest == null || region.queue.getDueMillis() < earliest.queue.getDueMillis())) {
+        earliest = region;
+      }
+    }
+    return earliest;
+  }
+
+  /** Returns the first index from {@code fromIndex} on of a region whose queue has rows, or -1. */
+  private int findWaitingRegion(int fromIndex) {
+    int index = waitingRegionIndexes.nextSetBit(fromIndex);
+    while (index >= 0 && regions.get(index).queue.isEmpty()) {
+      waitingRegionIndexes.clear(index);
+      index = waitingRegionIndexes.nextSetBit(index);
+    }
+    return index;
+  }
+
+  private boolean hasUnpausedRows() {
+    int index = findWaitingRegion(0);
+    while (index >= 0 && regions.get(index).pause.isPaused()) {
+      index = findWaitingRegion(index + 1);
+    }
+    return index >= 0;
+  }
+
+  private void serveQueuedSession(BatterySession session, long nowMillis) {
+    session.isQueued = false;
+    SetpointBatch batch = session.region.findCurrentBatch();
+    // The entry that ends a pause starts another fan-out.
+    if (batch != null && session.isAttached && !session.region.pause.isPaused()) {
+      session.region.queue.startResendWait(nowMillis);
+      if (batch.containsRow(session.row) && serveSession(session, batch, nowMillis)) {
+        serveGroup(session.group, nowMillis);
+      }
+    }
+  }
+
+  private void serveRegion(GatewayRegion region, long nowMillis) {
+    boolean isDeferred = !region.queue.hasRows(/* isDeferred= */ false);
+    while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
+      int row = region.queue.pollRow(isDeferred);
+      if (isDeferred || !holdRow(region, row, nowMillis)) {
+        if (serveRow(region, row, nowMillis)) {
+          region.queue.recordTimeSlice();
+        }
+        serveGroup(region.table.groups[row], nowMillis);
+      }
+    }
+  }
+
+  /** Serves ahead of their regions' time slices the queued batteries that share a write. */
+  private void serveGroup(@Nullable WriteGroup group, long nowMillis) {
+    if (group == null) {
+      return;
+    }
+    BitSet positions = group.queuedPositions;
+    for (int position = positions.nextSetBit(0);
+        position >= 0;
+        position = positions.nextSetBit(position + 1)) {
+      GatewayRegion region = group.getRegion(position);
+      int row = group.getRow(position);
+      if (!region.queue.containsRow(row)) {
+        positions.clear(position);
+      } else if (!region.pause.isPaused()
+          && (region.queue.isDeferred(row) || !holdRow(region, row, nowMillis))) {
+        positions.clear(position);
+        region.queue.removeRow(row);
+        serveRow(region, row, nowMillis);
+      }
+    }
+  }
+
+  /** Returns whether the row now waits for the end of a burst. */
+  boolean holdRow(GatewayRegion region, int row, long nowMillis) {
+    int linkClass = region.table.getLinkClass(row);
+    if (linkClass >= minLinkClass
+        || Objects.requireNonNull(region.findCurrentBatch()).isStop
+        || !region.queue.holdRow(row, linkClass, nowMillis)) {
+      return false;
+    }
+    region.table.markInGroup(row);
+    addWaitingRegion(region);
+    return true;
+  }
+
+  private boolean serveRow(GatewayRegion region, int row, long nowMillis) {
+    BatterySession session = region.table.sessions[row];
+    return session != null
+        && serveSession(session, Objects.requireNonNull(region.findCurrentBatch()), nowMillis);
+  }
+
+  private boolean serveSession(BatterySession session, SetpointBatch batch, long nowMillis) {
+    remainingSessionCount--;
+    return server.serveSession(session, batch, nowMillis);
+  }
+}

@@ -1,0 +1,398 @@
+package com.rubicell.gateway.delivery;
+
+import static com.rubicell.gateway.delivery.SessionTiming.ANSWER_TIMEOUT_MILLIS;
+import static com.rubicell.gateway.delivery.SessionTiming.NO_TIME;
+
+import com.rubicell.model.battery.ConfirmationResult;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of what one battery follows, during one session in one region. Its {@code
+ * record} methods are the only transitions. docs/delivery.md has their table.
+ */
+final class SetpointState {
+  enum Phase {
+    /** The battery may follow anything: it has just attached, or lost its last setpoint. */
+    UNKNOWN,
+    /** It has confirmed a release, or its readings name no instruction. */
+    IDLE,
+    /** It has not confirmed the last setpoint, and an answer is outstanding. */
+    SENT,
+    /** It has confirmed the last setpoint. */
+    FOLLOWING,
+    /** It follows the last setpoint if it has honoured a continuation, which has no answer. */
+    CONTINUED
+  }
+
+  /** A sent setpoint that is not yet answered. These objects are reused. */
+  static final class Attempt {
+    long deadlineMillis;
+    long sentMillis;
+    private long setpointIndex;
+    private long applyByUptimeMillis;
+    private @Nullable Attempt next;
+  }
+
+  final SentSetpoint sent = new SentSetpoint();
+
+  /** The grant time on which the battery's lease is based. */
+  long leaseMillis;
+
+  private final GatewayRegion region;
+  private final int row;
+  private final int offset;
+  private final EarlierSetpoints earlier = new EarlierSetpoints();
+  private final Attempt firstAttempt = new Attempt();
+  private int attemptCount;
+
+  /**
+   * The last entry for which the battery got all that it needs, or 0 if it must be served again.
+   */
+  private long servedIndex;
+
+  /** The last setpoint that the battery applied, or 0 if it is not known to follow one. */
+  private long appliedIndex;
+
+  /** The setpoint from which continuations have led to {@link #appliedIndex}. */
+  private long confirmedIndex;
+
+  /** When the oldest continuation whose outcome is unknown was sent. */
+  private long continuationMillis = NO_TIME;
+
+  SetpointState(GatewayRegion region, int row) {
+    this.region = region;
+    this.row = row;
+    offset = region.table.offsets[row];
+  }
+
+  Phase getPhase() {
+    if (hasAppliedLastSent()) {
+      return continuationMillis == NO_TIME ? Phase.FOLLOWING : Phase.CONTINUED;
+    }
+    if (attemptCount > 0) {
+      return Phase.SENT;
+    }
+    return isIdle() ? Phase.IDLE : Phase.UNKNOWN;
+  }
+
+  boolean isIdle() {
+    return region.table.idleRows.get(row);
+  }
+
+  long getServedIndex() {
+    return servedIndex;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  boolean hasAppliedLastSent() {
+    return appliedIndex != 0 && appliedIndex == sent.getSetpointIndex();
+  }
+
+  /** Returns whether the battery holds the power that the entry gives it, under any index. */
+  boolean isFollowing(long setpointIndex) {
+    return appliedIndex == setpointIndex || (servedIndex == setpointIndex && hasAppliedLastSent());
+  }
+
+  /** Returns whether the battery follows a setpoint of this session, or is expected to. */
+  boolean isCommanded() {
+    return appliedIndex != 0 || attemptCount > 0;
+  }
+
+  boolean needsRevocation() {
+    return appliedIndex != 0 || earlier.hasUnconfirmed();
+  }
+
+  /** Returns whether the battery may follow a setpoint of this session. */
+  boolean mayBeRunning() {
+    return isCommanded() || !earlier.isEmpty() || sent.isHeld();
+  }
+
+  boolean hasContinuationBefore(long timeMillis) {
+    return continuationMillis != NO_TIME && continuationMillis < timeMillis;
+  }
+
+  boolean hasAttemptSince(long timeMillis) {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex != 0 && attempt.sentMillis > timeMillis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Nullable Attempt findAttempt(long setpointIndex, long applyByUptimeMillis) {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex == setpointIndex
+          && attempt.applyByUptimeMillis == applyByUptimeMillis) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+
+  /** Returns every setpoint of this session that the battery may follow, or be about to. */
+  long[] listPossibleIndexes() {
+    LongStream.Builder indexes =
+        LongStream.builder().add(appliedIndex).add(sent.getSetpointIndex());
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      indexes.add(attempt.setpointIndex);
+    }
+    return LongStream.concat(earlier.streamIndexes(), indexes.build())
+        .filter(index -> index != 0)
+        .distinct()
+        .toArray();
+  }
+
+  /** Makes the sender compare the battery with the current setpoints again. */
+  void recordUnserved() {
+    servedIndex = 0;
+  }
+
+  /** Serves an idle battery that stays released. */
+  void recordIdle(SetpointBatch batch) {
+    servedIndex = batch.times.setpointIndex();
+    batch.recordIdle(offset);
+  }
+
+  /** Serves a battery whose last setpoint already has the batch's power and instruction. */
+  void recordRepetition(SetpointBatch batch) {
+    servedIndex = batch.times.setpointIndex();
+    if (continuationMillis == NO_TIME) {
+      earlier.removeReplacedBelow(Long.MAX_VALUE);
+      batch.recordContinued(offset);
+    } else {
+      batch.unverifiedRows.set(row);
+    }
+  }
+
+  void recordContinuation(SetpointBatch batch, long nowMillis, long journalTimeMillis) {
+    if (continuationMillis == NO_TIME) {
+      earlier.removeReplacedBelow(Long.MAX_VALUE);
+      continuationMillis = nowMillis;
+    }
+    batch.unverifiedRows.set(row);
+    sent.setSetpoint(batch, row, journalTimeMillis);
+    earlier.addReplaced(appliedIndex);
+    servedIndex = batch.times.setpointIndex();
+    appliedIndex = servedIndex;
+  }
+
+  void recordSetpoint(
+      SetpointBatch batch,
+      long applyByUptimeMillis,
+      long deadlineMillis,
+      long nowMillis,
+      long journalTimeMillis) {
+    servedIndex = batch.times.setpointIndex();
+    sent.setSetpoint(batch, row, journalTimeMillis);
+    setIdle(false);
+    region.table.steadyWatts[row] = sent.getSteadyWatts();
+    Attempt attempt = firstAttempt;
+    while (attempt.setpointIndex != 0) {
+      if (attempt.next == null) {
+        attempt.next = new Attempt();
+      }
+      attempt = attempt.next;
+    }
+    attempt.setpointIndex = servedIndex;
+    attempt.applyByUptimeMillis = applyByUptimeMillis;
+    attempt.deadlineMillis = deadlineMillis;
+    attempt.sentMillis = nowMillis;
+    attemptCount++;
+    batch.recordSent(deadlineMillis);
+  }
+
+  void recordAnswer(Attempt attempt, SetpointBatch batch, ConfirmationResult result) {
+    long setpointIndex = attempt.setpointIndex;
+    removeAttempt(attempt);
+    batch.recordConfirmed(offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
+    if (result == ConfirmationResult.APPLIED) {
+      // The refusal of an earlier continuation would have arrived first.
+      recordContinuationsHonoured();
+      appliedIndex = Math.max(appliedIndex, setpointIndex);
+      confirmedIndex = Math.max(confirmedIndex, setpointIndex);
+      earlier.removeAllBelow(setpointIndex + 1);
+      // A battery that has confirmed its release needs no lease.
+      if (hasAppliedLastSent() && !sent.isHeld()) {
+        appliedIndex = 0;
+        setIdle(true);
+      }
+    } else if (result == ConfirmationResult.EXPIRED && setpointIndex == sent.getSetpointIndex()) {
+      servedIndex = 0;
+    }
+  }
+
+  /**
+   * Records that the battery refused a renewal or a continuation, and so follows something else or
+   * nothing.
+   *
+   * @return false if that says nothing about the setpoint that it applied last
+   */
+  boolean recordRefusal(long setpointIndex) {
+    if (setpointIndex < confirmedIndex || setpointIndex > appliedIndex) {
+      return false;
+    }
+    resolveContinuations(/* isHonoured= */ false);
+    earlier.markAllUnconfirmed();
+    if (hasAppliedLastSent() || setpointIndex == sent.getSetpointIndex()) {
+      servedIndex = 0;
+    }
+    appliedIndex = 0;
+    return true;
+  }
+
+  /** Another gateway may hold the battery, so only its readings show whether it is idle. */
+  void recordReading(long second, int joules, long instructionIndex, long nowMillis) {
+    if (continuationMillis != NO_TIME) {
+      verifyContinuations(instructionIndex, nowMillis);
+    }
+    earlier.removeReplacedBelow(instructionIndex);
+    if (isCommanded() || second * 1000 < sent.getSentMillis() + ANSWER_TIMEOUT_MILLIS) {
+      return;
+    }
+    if (instructionIndex == 0) {
+      setIdle(true);
+    } else if (isIdle() && !isExplainedByLastRelease(joules, instructionIndex)) {
+      setIdle(false);
+      servedIndex = 0;
+    }
+  }
+
+  void recordContinuationsHonoured() {
+    resolveContinuations(/* isHonoured= */ true);
+  }
+
+  /** Records the continuations as unconfirmed, so that the battery gets a setpoint instead. */
+  void recordContinuationTimeout() {
+    resolveContinuations(/* isHonoured= */ false);
+    earlier.markAllUnconfirmed();
+    if (hasAppliedLastSent()) {
+      earlier.addUnconfirmed(appliedIndex);
+      appliedIndex = 0;
+      servedIndex = 0;
+    }
+  }
+
+  /**
+   * Stops waiting for answers to the setpoints sent before {@code timeMillis}.
+   *
+   * @return whether there were any
+   */
+  boolean recordAnswerTimeout(long timeMillis) {
+    int previousCount = attemptCount;
+    for (Attempt attempt = firstAttempt;
+        attemptCount > 0 && attempt != null;
+        attempt = attempt.next) {
+      if (attempt.setpointIndex != 0 && attempt.sentMillis < timeMillis) {
+        region.getBatch(attempt.setpointIndex).recordAbandoned(offset);
+        earlier.addUnconfirmed(attempt.setpointIndex);
+        servedIndex = servedIndex == attempt.setpointIndex ? 0 : servedIndex;
+        removeAttempt(attempt);
+      }
+    }
+    return attemptCount < previousCount;
+  }
+
+  /** Records that no outstanding answer or evidence will arrive. */
+  void recordDetachment() {
+    resolveContinuations(/* isHonoured= */ false);
+    recordAnswerTimeout(Long.MAX_VALUE);
+  }
+
+  void recordReboot() {
+    recordDetachment();
+    servedIndex = 0;
+    appliedIndex = 0;
+  }
+
+  /** Makes the next revocation include the setpoints in flight. */
+  void recordAttemptsAsUnconfirmed() {
+    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
+      if (attempt.setpointIndex != 0) {
+        earlier.addUnconfirmed(attempt.setpointIndex);
+      }
+    }
+  }
+
+  /**
+   * Records the revocation of the applied setpoint, or else of an unconfirmed one below {@code
+   * endIndex}.
+   *
+   * @return the index that the revocation must name, or 0 if none remains
+   */
+  long recordRevocation(long endIndex) {
+    long setpointIndex = appliedIndex;
+    if (setpointIndex == 0) {
+      return earlier.replaceUnconfirmed(endIndex);
+    }
+    earlier.markAllUnconfirmed();
+    earlier.addReplaced(setpointIndex);
+    appliedIndex = 0;
+    return setpointIndex;
+  }
+
+  /** Remembers that all of {@link #listPossibleIndexes} were revoked, which may be lost. */
+  void recordRevocationOfAll() {
+    LongStream.of(listPossibleIndexes()).forEach(earlier::addReplaced);
+  }
+
+  private void setIdle(boolean isIdle) {
+    if (isIdle != isIdle()) {
+      region.table.idleRows.flip(row);
+    }
+    if (isIdle && region.table.assignedRows.get(row)) {
+      region.table.assignedRows.clear(row);
+    }
+  }
+
+  private void removeAttempt(Attempt attempt) {
+    attempt.setpointIndex = 0;
+    attemptCount--;
+  }
+
+  /** Another gateway may have sent the battery a later re-split of the same instruction. */
+  private boolean isExplainedByLastRelease(int joules, long instructionIndex) {
+    return !sent.isHeld()
+        && instructionIndex == sent.getTimes().instructionIndex()
+        && (ResponseMonitor.isStandby(joules)
+            || sent.getSetpointIndex() == region.getLatestIndex());
+  }
+
+  /** A reading proves the continuations up to the last of its instruction. */
+  private void verifyContinuations(long instructionIndex, long nowMillis) {
+    boolean isProven = false;
+    boolean hasLaterBatch = false;
+    List<SetpointBatch> batches = region.getBatches();
+    for (int position = batches.size() - 1; position >= 0; position--) {
+      SetpointBatch batch = batches.get(position);
+      if (batch.unverifiedRows.get(row)) {
+        isProven |= batch.times.instructionIndex() == instructionIndex;
+        hasLaterBatch |= !isProven;
+        if (isProven) {
+          batch.resolveContinuation(row, offset, /* isHonoured= */ true);
+        }
+      }
+    }
+    if (isProven) {
+      continuationMillis = hasLaterBatch ? nowMillis : NO_TIME;
+    }
+  }
+
+  private void resolveContinuations(boolean isHonoured) {
+    if (continuationMillis != NO_TIME) {
+      continuationMillis = NO_TIME;
+      for (SetpointBatch batch : region.getBatches()) {
+        batch.resolveContinuation(row, offset, isHonoured);
+      }
+    }
+  }
+}

@@ -181,7 +181,11 @@ public final class BookingPlanner {
         levelWatts);
   }
 
+  /** A cease releases every battery, so no baseline applies to it. */
   private long[][] listBaselineWatts(int[] regionIndexes, Profile profile) {
+    if (profile.isStop()) {
+      return new long[regionIndexes.length][profile.watts().length];
+    }
     return Arrays.stream(regionIndexes)
         .mapToObj(i -> conditions.findBaseline(i, profile.getSpan(), timeMillis).listWatts(profile))
         .toArray(long[][]::new);

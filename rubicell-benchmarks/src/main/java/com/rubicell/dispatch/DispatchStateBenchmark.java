@@ -5,6 +5,7 @@ import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.ScheduleChange;
+import com.rubicell.dispatch.restriction.EveningRestrictions;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
@@ -34,7 +35,8 @@ import java.util.stream.LongStream;
 
 /**
  * Times the dispatch state's operations that grow with the fleet or with a day's outcomes. Its
- * arguments are the numbers of batteries, of their models and optionally of regions: 2000000 8 330.
+ * arguments are the numbers of batteries, of their models and optionally of regions and of zones,
+ * which adds restrictions: 2000000 8 330 4200.
  */
 public final class DispatchStateBenchmark {
   private static final int OUTCOMES_PER_DAY = 2_000 * 60 * 24;
@@ -52,6 +54,9 @@ public final class DispatchStateBenchmark {
     regionCount = arguments.length > 2 ? Integer.parseInt(arguments[2]) : 40;
     Fleet fleet = state.getFleet();
     enrolFleet(fleet, Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    if (arguments.length > 3) {
+      measureRestrictions(state, Integer.parseInt(arguments[3]));
+    }
     measureSplit(
         "constant",
         state,
@@ -100,6 +105,17 @@ public final class DispatchStateBenchmark {
                 .count());
     measureSnapshot(
         "outcomes", EventStore.Snapshot.class, events::captureSnapshot, EventStore::new);
+  }
+
+  /** Leaves the restrictions in force for the other measurements. */
+  private static void measureRestrictions(DispatchState state, int zoneCount) {
+    var restrictions = new EveningRestrictions(state, zoneCount);
+    measureOperation("restrictions: apply the addition", 10, restrictions::createLedger);
+    restrictions.applyRestrictions();
+    measureOperation("restrictions: derive all regions", 20, restrictions::deriveRegions);
+    measureOperation("restrictions: examine all shares", 40, restrictions::proposeShares);
+    measureOperation(
+        "restrictions: capture snapshot", 20, state.getRestrictions()::captureSnapshot);
   }
 
   private static void measureSplit(String name, DispatchState state, Profile profile) {

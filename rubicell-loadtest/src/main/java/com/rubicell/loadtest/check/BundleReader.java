@@ -265,7 +265,8 @@ public final class BundleReader {
             nonZero,
             varying,
             new BitSet(),
-            new BitSet()));
+            new BitSet(),
+            BitSet.valueOf(split.heldOffsets())));
   }
 
   /** Returns the level that the setpoints themselves, and the terms, give at each point. */

@@ -30,6 +30,7 @@ public record PublishedJournal(
    * @param varying the offsets whose power differs between points
    * @param applied the offsets that the journal records as applied
    * @param notApplied the offsets that the journal records as certainly not applied
+   * @param held the offsets that follow their setpoint even if it is 0 W
    */
   public record SetpointColumn(
       long entryIndex,
@@ -42,7 +43,8 @@ public record PublishedJournal(
       BitSet nonZero,
       BitSet varying,
       BitSet applied,
-      BitSet notApplied) {
+      BitSet notApplied,
+      BitSet held) {
     boolean hasPower() {
       return !nonZero.isEmpty();
     }

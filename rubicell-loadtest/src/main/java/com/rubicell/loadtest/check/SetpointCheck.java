@@ -165,8 +165,7 @@ final class SetpointCheck {
             "started entry " + entryIndex + " after entry " + lastAppliedIndexes[row]);
       }
       recordIdle(row, timeNanos);
-      boolean hasPower = state.column.nonZero().get(offset);
-      activeColumns[row] = hasPower ? state : null;
+      activeColumns[row] = isHeld(state, offset) ? state : null;
       lastAppliedIndexes[row] = entryIndex;
       if (!state.applied[offset]) {
         state.applied[offset] = true;
@@ -185,6 +184,7 @@ final class SetpointCheck {
       if (state == null
           || offset >= state.applied.length
           || activeColumns[row] == null
+          || !isHeld(state, offset)
           || entryIndex <= lastAppliedIndexes[row]
           || powerWatts != previousWatts
           || powerWatts != state.column.initialWatts()[offset]
@@ -241,6 +241,10 @@ final class SetpointCheck {
                 + " ms after its "
                 + state.span);
       }
+    }
+
+    private static boolean isHeld(ColumnState state, int offset) {
+      return state.column.nonZero().get(offset) || state.column.held().get(offset);
     }
 
     private void addViolation(Kind kind, int row, String description) {

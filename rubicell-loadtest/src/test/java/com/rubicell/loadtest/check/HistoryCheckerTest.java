@@ -110,6 +110,7 @@ final class HistoryCheckerTest {
                         BitSet.valueOf(new byte[] {1}),
                         new BitSet(),
                         new BitSet(),
+                        new BitSet(),
                         new BitSet()))),
         new Defect(
             "booking erased without a word",
@@ -480,6 +481,7 @@ final class HistoryCheckerTest {
               new int[] {watts},
               new long[] {watts, watts},
               BitSet.valueOf(new long[] {Integer.signum(watts)}),
+              new BitSet(),
               new BitSet(),
               new BitSet(),
               new BitSet()));

@@ -234,6 +234,7 @@ final class MeasurementTest {
             nonZero,
             new BitSet(),
             new BitSet(),
+            new BitSet(),
             new BitSet()));
     return columns.size();
   }

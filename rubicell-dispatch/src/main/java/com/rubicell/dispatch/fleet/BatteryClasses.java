@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -90,6 +91,14 @@ final class BatteryClasses {
 
   private int totalMemberCount;
 
+  private BitSet changedOffsets = new BitSet();
+
+  BitSet takeChangedOffsets() {
+    BitSet offsets = changedOffsets;
+    changedOffsets = new BitSet(offsets.size());
+    return offsets;
+  }
+
   int countMembers() {
     return totalMemberCount;
   }
@@ -132,20 +141,22 @@ final class BatteryClasses {
 
   void setState(int offset, byte state, byte limits) {
     int ratingIndex = ratingByOffset.getInt(offset);
-    int classIndex =
+    long key =
         ratingIndex == NO_CAPACITY || !RegionAvailability.isAvailable(state)
-            ? NO_CAPACITY
-            : addMember(
-                ((long) ratingIndex << Short.SIZE)
-                    | (Byte.toUnsignedLong(limits) << Byte.SIZE)
-                    | Byte.toUnsignedLong(state));
+            ? 0
+            : ((long) ratingIndex << Short.SIZE)
+                | (Byte.toUnsignedLong(limits) << Byte.SIZE)
+                | Byte.toUnsignedLong(state);
+    int classIndex = key == 0 ? NO_CAPACITY : addMember(key);
     int previousClass = classByOffset.set(offset, classIndex);
-    updateHistogram(classIndex, 1);
-    updateHistogram(previousClass, -1);
-    membersByLinkClass[linkClasses.getInt(previousClass)][offset / Long.SIZE] &= ~(1L << offset);
-    membersByLinkClass[linkClasses.getInt(classIndex)][offset / Long.SIZE] |= 1L << offset;
+    long previousKey = keyByClass.getLong(previousClass);
+    changedOffsets.set(offset);
+    updateHistogram(classIndex, key, 1);
+    updateHistogram(previousClass, previousKey, -1);
+    membersByLinkClass[getLinkClass(previousKey)][offset / Long.SIZE] &= ~(1L << offset);
+    membersByLinkClass[getLinkClass(key)][offset / Long.SIZE] |= 1L << offset;
     if (previousClass != NO_CAPACITY && --memberCounts.elements()[previousClass] == 0) {
-      classByKey.remove(keyByClass.getLong(previousClass));
+      classByKey.remove(previousKey);
       capacityWattHours.set(previousClass, 0);
       emptyClasses.add(previousClass);
     }
@@ -319,16 +330,23 @@ final class BatteryClasses {
     return direction == Direction.EXPORT ? rating.exportLimitWatts() : rating.importLimitWatts();
   }
 
-  private void updateHistogram(int classIndex, int sign) {
+  private static int getLinkClass(long key) {
+    return key == 0 ? 0 : RegionAvailability.getLinkClass((byte) key);
+  }
+
+  /** It reads the rating, because each column by class would be a further cache miss. */
+  private void updateHistogram(int classIndex, long key, int sign) {
     if (classIndex != NO_CAPACITY) {
+      Rating rating = ratings.get((int) (key >> Short.SIZE));
+      byte limits = (byte) (key >> Byte.SIZE);
       totalMemberCount += sign;
       buckets[classIndex].addBattery(
           sign,
-          getChargeLevel(classIndex),
-          exportLimitWatts.getInt(classIndex),
-          importLimitWatts.getInt(classIndex),
-          capacityWattHours.getInt(classIndex),
-          reserveWattHours.getInt(classIndex));
+          RegionAvailability.getChargeLevel((byte) key),
+          PowerLimits.applyLimit(limits, 1, rating.exportLimitWatts()),
+          PowerLimits.applyLimit(limits, -1, rating.importLimitWatts()),
+          rating.capacityWattHours(),
+          rating.reserveWattHours());
     }
   }
 

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.fleet;
 
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -29,6 +30,17 @@ public record Capacity(
 
   public int getLinkClass(int offset) {
     return linkClassByClass[classByOffset[offset]];
+  }
+
+  /** Returns the offsets at which the magnitude of {@code setpoints} exceeds the capacity. */
+  public BitSet findExceedingOffsets(int[] setpoints) {
+    var offsets = new BitSet();
+    for (int offset = 0; offset < setpoints.length; offset++) {
+      if (Math.abs(setpoints[offset]) > wattsByClass[classByOffset[offset]]) {
+        offsets.set(offset);
+      }
+    }
+    return offsets;
   }
 
   /** Returns a copy in which the distinct {@code offsets} have no capacity. */

@@ -2,12 +2,11 @@ package com.rubicell.dispatch.fleet;
 
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
-import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -37,6 +36,9 @@ public final class Region {
 
   /** {@link PowerLimits} by offset. */
   private byte[] limits = {};
+
+  /** The offsets whose limits are not {@link PowerLimits#NONE}. */
+  private int limitedCount;
 
   /** Counts changes on this replica. It is not replicated state. */
   private long changeCount;
@@ -190,13 +192,15 @@ public final class Region {
 
   /** Returns what {@link #applyPowerLimits} needs to restore the limits. */
   RegionAvailability listPowerLimits(int regionIndex) {
-    SortedMap<Integer, Byte> limitsByOffset = new TreeMap<>();
-    for (int offset = 0; offset < offsetCount; offset++) {
+    int[] offsets = new int[limitedCount];
+    byte[] values = new byte[limitedCount];
+    for (int offset = 0, count = 0; count < limitedCount; offset++) {
       if (limits[offset] != PowerLimits.NONE) {
-        limitsByOffset.put(offset, limits[offset]);
+        offsets[count] = offset;
+        values[count++] = limits[offset];
       }
     }
-    return RegionAvailability.createFromMap(regionIndex, limitsByOffset);
+    return new RegionAvailability(regionIndex, offsets, values);
   }
 
   /**
@@ -243,17 +247,29 @@ public final class Region {
     return counts;
   }
 
-  /** Returns whether a battery that is excluded, or has left the region, is held or has power. */
-  public boolean hasSetpointOutOfService(RegionSplit split, int firstPointIndex) {
-    return streamOffsetsOutOfService().findAny().isPresent()
-        && (streamOffsetsOutOfService().anyMatch(split.decodeHeld()::get)
-            || IntStream.range(firstPointIndex, split.levelWatts().length)
-                .mapToObj(split::decodeSetpoints)
-                .anyMatch(
-                    setpoints ->
-                        streamOffsetsOutOfService()
-                            .anyMatch(
-                                offset -> offset < setpoints.length && setpoints[offset] != 0)));
+  /** Returns whether a battery that is excluded, or has left the region, has power. */
+  public boolean hasSetpointOutOfService(int[] setpoints) {
+    for (BitSet offsets : List.of(vacatedOffsets, excludedOffsets)) {
+      for (int i = offsets.nextSetBit(0);
+          i >= 0 && i < setpoints.length;
+          i = offsets.nextSetBit(i + 1)) {
+        if (setpoints[i] != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  public boolean hasOffsetOutOfService(BitSet offsets) {
+    return offsets.intersects(vacatedOffsets) || offsets.intersects(excludedOffsets);
+  }
+
+  /**
+   * Returns the offsets whose class has changed since the last call. It is not replicated state.
+   */
+  public BitSet takeChangedOffsets() {
+    return classes.takeChangedOffsets();
   }
 
   private IntStream streamOffsetsOutOfService() {
@@ -298,6 +314,8 @@ public final class Region {
 
   private void setStateAndLimits(int offset, byte state, byte newLimits) {
     stateCounts[getCategory(offset)]--;
+    limitedCount +=
+        (newLimits == PowerLimits.NONE ? 0 : 1) - (limits[offset] == PowerLimits.NONE ? 0 : 1);
     states[offset] = state;
     limits[offset] = newLimits;
     stateCounts[getCategory(offset)]++;

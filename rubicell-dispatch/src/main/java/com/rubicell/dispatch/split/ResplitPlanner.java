@@ -4,36 +4,47 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.FleetChangeStarter;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
-import com.rubicell.dispatch.fleet.Capacity;
-import com.rubicell.dispatch.fleet.Direction;
-import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
-import com.rubicell.model.column.IntColumn;
+import com.rubicell.dispatch.split.SetpointFit.Misfit;
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.Span;
+import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.model.dispatch.ZoneShares;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 
 /**
  * Journals a re-split when a region's setpoints no longer fit its batteries or its metered power,
  * when its batteries are due for rotation, or when {@link BookingStarter} needs one.
  */
 public final class ResplitPlanner {
-  /**
-   * An error above 1/200 of the level is corrected at once. Settlement's default tolerance is 1/50.
-   */
-  private static final long MATERIAL_ERROR_DIVISOR = 200;
-
   /** A re-split journals a whole column, so smaller errors wait this long. */
   private static final long MINOR_ERROR_DELAY_MILLIS = 2_000;
 
   private static final long CHECK_INTERVAL_MILLIS = 250;
-  private static final int BATTERIES_PER_TIME_SLICE = 200_000;
+
+  /** For what no entry announces: the metered power, a missed stop, and the ends of delays. */
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  /** Re-splits of this many batteries take about 3 ms, and first checks of four times as many. */
+  private static final int BATTERIES_PER_TIME_SLICE = 50_000;
+
+  /** What the smallest re-split costs, in batteries. Any check costs half as much. */
+  private static final int MIN_RESPLIT_COST = 500;
+
+  private static final int CHECK_COST_DIVISOR = 4;
+  private static final long SLICE_PAUSE_NANOS = 3_000_000;
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -43,32 +54,23 @@ public final class ResplitPlanner {
   private final Splitter splitter;
   private final DeliveryCoordinator delivery;
   private final Correction.Source corrections;
-  private final Map<Integer, SteadyRun> runByRegion = new TreeMap<>();
-  private final Map<Integer, Check> lastCheckByRegion = new TreeMap<>();
+  private final RegionTable<SteadyRun> runByRegion = new RegionTable<>();
+  private final RegionTable<Check> lastCheckByRegion = new RegionTable<>();
+  private final RegionAgenda agenda = new RegionAgenda();
 
   /**
    * The first checks wait one interval, so that they follow the instructions that clients resend.
    */
   private final long startMillis;
 
-  private int nextRegionIndex;
+  private long slicedBatteryCount;
+  private boolean isPausing;
 
   private record Check(
-      long timeMillis,
-      long changeCount,
-      long setpointIndex,
-      Correction correction,
-      Misfit misfit) {}
+      long timeMillis, long changeCount, SetpointFit fit, Correction correction, Misfit misfit) {}
 
   /** A region has kept the direction {@code sign} without a rotation since {@code startMillis}. */
   private record SteadyRun(int sign, long startMillis) {}
-
-  private enum Misfit {
-    NONE,
-    MINOR,
-    MATERIAL,
-    OUT_OF_SERVICE
-  }
 
   public ResplitPlanner(
       LeaderLog log,
@@ -90,27 +92,89 @@ public final class ResplitPlanner {
     this.corrections = corrections;
   }
 
-  /** Examines regions in rotation, until all are done or the time slice is used. */
+  /** Examines the regions that are due, in as many time slices as that takes. */
   public void planResplits() {
-    int regionCount = state.getRegionCount();
+    if (isPausing || !log.canUseReserve()) {
+      return;
+    }
     long timeMillis = log.getTimeMillis();
-    long batteryCount = 0;
-    for (int i = 0;
-        i < regionCount && batteryCount < BATTERIES_PER_TIME_SLICE && log.canUseReserve();
-        i++) {
-      int regionIndex = nextRegionIndex % regionCount;
-      nextRegionIndex = regionIndex + 1;
+    boolean admitsCorrections = log.admitsRecurringEntries();
+    agenda.extendTo(state.getRegionCount());
+    slicedBatteryCount = 0;
+    for (int regionIndex = agenda.findDueRegion(timeMillis);
+        regionIndex >= 0;
+        regionIndex = agenda.findDueRegion(timeMillis)) {
       // Levels are read as of the last appended entry, but setpoints from the applied state.
       if (log.findUnappliedAssignment(regionIndex).isEmpty()
           && !fleetChanges.isChangeDue(regionIndex, timeMillis)
           && (starter.followSchedule(regionIndex, timeMillis)
-              || (log.admitsRecurringEntries() && planRegion(regionIndex, timeMillis)))) {
-        batteryCount += state.getBatteryCount(regionIndex);
+              || (admitsCorrections && planRegion(regionIndex, timeMillis)))) {
+        slicedBatteryCount += Math.max(MIN_RESPLIT_COST, state.getBatteryCount(regionIndex));
+        if (!log.canUseReserve()) {
+          return;
+        }
+        admitsCorrections = log.admitsRecurringEntries();
+      }
+      scheduleVisit(regionIndex, timeMillis);
+      if (slicedBatteryCount >= BATTERIES_PER_TIME_SLICE) {
+        isPausing = true;
+        log.schedule(
+            SLICE_PAUSE_NANOS,
+            () -> {
+              isPausing = false;
+              planResplits();
+            });
+        return;
       }
     }
   }
 
-  /** Returns whether the region's batteries had to be read. */
+  /** Makes the regions due that an applied entry has changed. */
+  public void handleEntry(DispatchEntry entry) {
+    switch (entry) {
+      case AvailabilityEntry availability ->
+          availability.regions().forEach(region -> agenda.requestCheck(region.regionIndex()));
+      case PowerLimitEntry limits ->
+          limits.regions().forEach(region -> agenda.requestCheck(region.regionIndex()));
+      case SpanInstruction accepted ->
+          accepted
+              .instruction()
+              .regions()
+              .forEach(split -> agenda.requestVisit(split.regionIndex()));
+      case Resplit resplit -> agenda.requestVisit(resplit.split().regionIndex());
+      case SparseDeliveryEntry _, Refusal _, MeasuredBaseline _, ZoneShares _ -> {}
+      default -> agenda.requestAllVisits();
+    }
+  }
+
+  private void scheduleVisit(int regionIndex, long timeMillis) {
+    long checkMillis = computeEarliestCheckMillis(regionIndex);
+    long visitMillis = checkMillis > timeMillis ? checkMillis : timeMillis + POLL_INTERVAL_MILLIS;
+    List<Schedule.Level> levels = appendedSchedule.getLevels(regionIndex);
+    int position = Schedule.findPosition(levels, timeMillis);
+    if (position < levels.size()) {
+      Span span = levels.get(position).span();
+      visitMillis =
+          Math.min(visitMillis, span.contains(timeMillis) ? span.endMillis() : span.startMillis());
+    }
+    agenda.scheduleVisit(
+        regionIndex,
+        visitMillis,
+        position < levels.size() && levels.get(position).span().contains(timeMillis)
+            ? checkMillis
+            : visitMillis);
+  }
+
+  private long computeEarliestCheckMillis(int regionIndex) {
+    Check check = lastCheckByRegion.get(regionIndex);
+    Schedule.Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
+    return CHECK_INTERVAL_MILLIS
+        + Math.max(
+            assignment == null ? 0 : assignment.timeMillis(),
+            check == null ? startMillis : check.timeMillis());
+  }
+
+  /** Returns whether it split the region again. */
   private boolean planRegion(int regionIndex, long timeMillis) {
     Schedule schedule = state.getSchedule();
     Schedule.Level accepted =
@@ -124,10 +188,7 @@ public final class ResplitPlanner {
     // timely.
     boolean isOverdueAtElection =
         check == null && state.getUnsent().isConfirmationOverdue(accepted, assignment, timeMillis);
-    long lastCheckMillis = check == null ? startMillis : check.timeMillis();
-    if (!isOverdueAtElection
-        && timeMillis - Math.max(assignment.timeMillis(), lastCheckMillis)
-            < CHECK_INTERVAL_MILLIS) {
+    if (!isOverdueAtElection && timeMillis < computeEarliestCheckMillis(regionIndex)) {
       return false;
     }
     Correction correction =
@@ -146,32 +207,30 @@ public final class ResplitPlanner {
         && rotateBatteries(level, assignment, correction, timeMillis)) {
       return true;
     }
-    boolean hasReadBatteries = false;
     if (check == null
         || !check.correction().equals(correction)
         || check.changeCount() != region.getChangeCount()
-        || check.setpointIndex() != assignment.setpointIndex()) {
-      check =
-          new Check(
-              timeMillis,
-              region.getChangeCount(),
-              assignment.setpointIndex(),
-              correction,
-              needsRefinement(assignment) || omitsArrival(region, assignment)
-                  ? Misfit.MATERIAL
-                  : assessMisfit(
-                      SetpointLimits.limitRegion(
-                          state, regionIndex, timeMillis, remainder.getEndMillis()),
-                      remainder,
-                      correction.trimThousandths(),
-                      assignment,
-                      timeMillis));
+        || check.fit().getSetpointIndex() != assignment.setpointIndex()) {
+      SetpointFit fit;
+      if (check != null && check.fit().getSetpointIndex() == assignment.setpointIndex()) {
+        fit = check.fit();
+      } else {
+        fit = new SetpointFit(assignment, splitter.decodeColumns(assignment.split()));
+        slicedBatteryCount += region.getOffsetCount() / CHECK_COST_DIVISOR;
+      }
+      Misfit misfit =
+          fit.assessMisfit(
+              SetpointLimits.limitRegion(state, regionIndex, timeMillis, remainder.getEndMillis()),
+              remainder,
+              correction.trimThousandths(),
+              timeMillis);
+      check = new Check(timeMillis, region.getChangeCount(), fit, correction, misfit);
       lastCheckByRegion.put(regionIndex, check);
-      hasReadBatteries = true;
+      slicedBatteryCount += MIN_RESPLIT_COST / 2;
     }
     if (check.misfit() != Misfit.OUT_OF_SERVICE
         && delivery.isAwaitingReconnection(assignment.startIndex(), assignment.setpointIndex())) {
-      return hasReadBatteries;
+      return false;
     }
     if (check.misfit() == Misfit.MATERIAL
         || check.misfit() == Misfit.OUT_OF_SERVICE
@@ -185,107 +244,7 @@ public final class ResplitPlanner {
           timeMillis);
       return true;
     }
-    return hasReadBatteries;
-  }
-
-  /**
-   * A battery that moved here while it was disconnected runs on until it gets a setpoint of 0 W.
-   */
-  private static boolean omitsArrival(Region region, Schedule.Assignment assignment) {
-    return region.hasArrivalFrom(IntColumn.countValues(assignment.split().columns().getFirst()));
-  }
-
-  /**
-   * An instruction's own entry has only the operator's points, and setpoints that each battery can
-   * hold to its end.
-   */
-  private static boolean needsRefinement(Schedule.Assignment assignment) {
-    Profile profile = assignment.profile();
-    return assignment.setpointIndex() == assignment.instructionIndex()
-        && (profile.divideAtZero().watts().length > profile.watts().length
-            || assignment.split().columns().stream()
-                .map(IntColumn::decode)
-                .anyMatch(ResplitPlanner::hasUndeliverablePower));
-  }
-
-  /**
-   * Returns whether setpoints that are too small to be delivered make up a material error, and more
-   * than one remainder.
-   */
-  private static boolean hasUndeliverablePower(int[] setpoints) {
-    long totalWatts = 0;
-    long smallWatts = 0;
-    for (int watts : setpoints) {
-      totalWatts += Math.abs(watts);
-      smallWatts += Math.abs(watts) < Capacity.MIN_WATTS ? Math.abs(watts) : 0;
-    }
-    return smallWatts >= Capacity.MIN_WATTS && smallWatts * MATERIAL_ERROR_DIVISOR > totalWatts;
-  }
-
-  /**
-   * Compares setpoints with capacities at the remaining peak in each direction. The error is the
-   * power that is assigned but cannot be delivered, or is not needed, or that could be delivered in
-   * addition, whichever is greater. A peak at the capacity hides a change of trim, so the present
-   * power is compared too.
-   */
-  private static Misfit assessMisfit(
-      LimitedRegion region,
-      Profile level,
-      int trimThousandths,
-      Schedule.Assignment assignment,
-      long timeMillis) {
-    Map<Direction, Capacity> capacities = new EnumMap<>(Direction.class);
-    long minWatts = 0;
-    long maxWatts = 0;
-    for (Direction direction : Direction.values()) {
-      if (level.findPeakIndex(direction) >= 0) {
-        Capacity capacity =
-            region.computeResplitCapacity(
-                direction,
-                Splitter.MIN_HORIZON_MILLIS,
-                assignment.startIndex(),
-                /* countsPresentLevel= */ true);
-        capacities.put(direction, capacity);
-        minWatts = Math.min(minWatts, direction.getSign() * capacity.totalWatts());
-        maxWatts = Math.max(maxWatts, direction.getSign() * capacity.totalWatts());
-      }
-    }
-    Profile feasible =
-        LimitedLevel.limitLevel(level, trimThousandths, minWatts, maxWatts, timeMillis).toProfile();
-    Profile assigned = assignment.profile().dropSegmentsBefore(timeMillis);
-    int droppedPointCount = assignment.profile().watts().length - assigned.watts().length;
-    // Small setpoints are gathered at each point, so the peak may omit a battery that runs later.
-    if (region.region().hasSetpointOutOfService(assignment.split(), droppedPointCount)) {
-      return Misfit.OUT_OF_SERVICE;
-    }
-    Misfit misfit = Misfit.NONE;
-    for (Map.Entry<Direction, Capacity> entry : capacities.entrySet()) {
-      Direction direction = entry.getKey();
-      Capacity capacity = entry.getValue();
-      int peakIndex = assigned.findPeakIndex(direction);
-      int[] setpoints =
-          peakIndex < 0
-              ? new int[0]
-              : assignment.split().decodeSetpoints(droppedPointCount + peakIndex);
-      long deliverableWatts = 0;
-      for (int i = 0; i < setpoints.length; i++) {
-        deliverableWatts += Math.min(Math.abs(setpoints[i]), capacity.getWatts(i));
-      }
-      long peakWatts = level.addTrim(trimThousandths).computePeakWatts(direction);
-      long errorWatts =
-          Math.max(assigned.computePeakWatts(direction), feasible.computePeakWatts(direction))
-              - Math.min(peakWatts, deliverableWatts);
-      long presentErrorWatts =
-          Math.abs(
-              direction.getMagnitude(assigned.computeWatts(timeMillis))
-                  - direction.getMagnitude(feasible.computeWatts(timeMillis)));
-      if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts) {
-        misfit = Misfit.MATERIAL;
-      } else if (errorWatts > 0 && misfit == Misfit.NONE) {
-        misfit = Misfit.MINOR;
-      }
-    }
-    return misfit;
+    return false;
   }
 
   /**
@@ -358,6 +317,8 @@ public final class ResplitPlanner {
             || !Arrays.equals(rotated.split().heldOffsets(), assignment.split().heldOffsets());
     if (isChanged) {
       appendSplit(level, rotated, timeMillis);
+    } else {
+      slicedBatteryCount += state.getBatteryCount(level.regionIndex());
     }
     return isChanged;
   }

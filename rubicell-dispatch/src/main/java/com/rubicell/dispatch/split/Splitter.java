@@ -4,11 +4,13 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
+import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.dispatch.restriction.ReserveHolder;
 import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.column.DictionaryEncoder;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.RegionSplit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -45,7 +47,7 @@ public final class Splitter {
   private final LongFunction<BookingPlanner> plannerSource;
   private final BookingGuard bookings;
   private final ReserveHolder reserves;
-  private final Map<Integer, RegionHistory> historyByRegion = new TreeMap<>();
+  private final RegionTable<RegionHistory> historyByRegion = new RegionTable<>();
 
   /** A region's latest split, which may not be applied yet, and when its last two levels began. */
   private static final class RegionHistory {
@@ -53,6 +55,8 @@ public final class Splitter {
     private Profile profile = new Profile(0, new int[2], new long[2]);
     private int[][] setpointsByPoint = {};
     private BitSet heldOffsets = new BitSet();
+    private List<byte[]> columns = List.of();
+    private byte[] columnIndexes = {};
     private long levelMillis = -FREQUENT_INTERVAL_MILLIS;
     private long previousLevelMillis = -FREQUENT_INTERVAL_MILLIS;
 
@@ -343,6 +347,20 @@ public final class Splitter {
         && bookings.checkInstruction(regionIndex, timeMillis);
   }
 
+  /** Returns the setpoints of each column. Those of the region's last split need no decoding. */
+  int[][] decodeColumns(RegionSplit split) {
+    RegionHistory history = getHistory(split.regionIndex());
+    int[][] setpointsByColumn = new int[split.columns().size()][];
+    if (Arrays.deepEquals(history.columns.toArray(), split.columns().toArray())) {
+      for (int point = 0; point < history.columnIndexes.length; point++) {
+        setpointsByColumn[history.columnIndexes[point]] = history.setpointsByPoint[point];
+      }
+    } else {
+      Arrays.setAll(setpointsByColumn, column -> IntColumn.decode(split.columns().get(column)));
+    }
+    return setpointsByColumn;
+  }
+
   private static int getCapacityIndex(long watts) {
     return watts > 0 ? 0 : 1;
   }
@@ -412,6 +430,8 @@ public final class Splitter {
             watts ->
                 DictionaryEncoder.encodeValues(
                     history.setpointsByPoint[levelWatts.indexOf(watts)]));
+    history.columns = split.columns();
+    history.columnIndexes = split.columnIndexes();
     return new LevelSplit(
         draft.level(), split.withHeld(heldOffsets), correction.applyHeldCount(heldCount));
   }
@@ -524,6 +544,9 @@ public final class Splitter {
 
   /** Returns the loop over the regions of a split. */
   private ParallelLoop selectLoop(int[] regionIndexes, Profile profile) {
+    if (regionIndexes.length == 1) {
+      return ParallelLoop.SEQUENTIAL;
+    }
     int batteryCount = Arrays.stream(regionIndexes).map(state::getBatteryCount).sum();
     return batteryCount * Arrays.stream(profile.watts()).distinct().count()
             >= MIN_PARALLEL_SETPOINT_COUNT

@@ -1,0 +1,184 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.fleet.BatteryLimits;
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.LimitedRegion;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Compares one region's applied setpoints with its batteries, again and again. It reads each column
+ * once, and then only the batteries that have changed or did not fit. See journal/resplit-cost.md.
+ */
+final class SetpointFit {
+  /**
+   * An error above 1/200 of the level is corrected at once. Settlement's default tolerance is 1/50.
+   */
+  private static final long MATERIAL_ERROR_DIVISOR = 200;
+
+  enum Misfit {
+    NONE,
+    MINOR,
+    MATERIAL,
+    OUT_OF_SERVICE
+  }
+
+  private final Schedule.Assignment assignment;
+  private final int[][] setpointsByColumn;
+  private final BitSet heldOffsets;
+  private final boolean needsRefinement;
+
+  /** By column, the offsets that may exceed their capacity, or null if any may. */
+  private final BitSet[] candidatesByColumn;
+
+  private BatteryLimits limits = BatteryLimits.NONE;
+
+  SetpointFit(Schedule.Assignment assignment, int[][] setpointsByColumn) {
+    this.assignment = assignment;
+    this.setpointsByColumn = setpointsByColumn;
+    heldOffsets = assignment.split().decodeHeld();
+    candidatesByColumn = new BitSet[setpointsByColumn.length];
+    needsRefinement = assignment.setpointIndex() == assignment.instructionIndex() && isCoarse();
+  }
+
+  long getSetpointIndex() {
+    return assignment.setpointIndex();
+  }
+
+  /**
+   * Compares setpoints with capacities at the remaining peak in each direction. The error is the
+   * power that is assigned but cannot be delivered, or is not needed, or that could be delivered in
+   * addition, whichever is greater. A peak at the capacity hides a change of trim, so the present
+   * power is compared too.
+   */
+  Misfit assessMisfit(LimitedRegion limited, Profile level, int trimThousandths, long timeMillis) {
+    Region region = limited.region();
+    // A battery that moved here while it was disconnected runs on until it gets a setpoint of 0 W.
+    if (needsRefinement || region.hasArrivalFrom(setpointsByColumn[0].length)) {
+      return Misfit.MATERIAL;
+    }
+    Profile assigned = assignment.profile().dropSegmentsBefore(timeMillis);
+    byte[] columnIndexes = assignment.split().columnIndexes();
+    int droppedPointCount = columnIndexes.length - assigned.watts().length;
+    if (region.hasOffsetOutOfService(heldOffsets)) {
+      return Misfit.OUT_OF_SERVICE;
+    }
+    // Small setpoints are gathered at each point, so the peak may omit a battery that runs later.
+    for (int point = droppedPointCount; point < columnIndexes.length; point++) {
+      if (region.hasSetpointOutOfService(setpointsByColumn[columnIndexes[point]])) {
+        return Misfit.OUT_OF_SERVICE;
+      }
+    }
+    updateCandidates(limited);
+    Map<Direction, Capacity> capacities = new EnumMap<>(Direction.class);
+    long minWatts = 0;
+    long maxWatts = 0;
+    for (Direction direction : Direction.values()) {
+      if (level.findPeakIndex(direction) >= 0) {
+        Capacity capacity =
+            limited.computeResplitCapacity(
+                direction,
+                Splitter.MIN_HORIZON_MILLIS,
+                assignment.startIndex(),
+                /* countsPresentLevel= */ true);
+        capacities.put(direction, capacity);
+        minWatts = Math.min(minWatts, direction.getSign() * capacity.totalWatts());
+        maxWatts = Math.max(maxWatts, direction.getSign() * capacity.totalWatts());
+      }
+    }
+    Profile feasible =
+        LimitedLevel.limitLevel(level, trimThousandths, minWatts, maxWatts, timeMillis).toProfile();
+    Misfit misfit = Misfit.NONE;
+    for (Map.Entry<Direction, Capacity> entry : capacities.entrySet()) {
+      Direction direction = entry.getKey();
+      int peakIndex = assigned.findPeakIndex(direction);
+      long deliverableWatts =
+          peakIndex < 0
+              ? 0
+              : assigned.computePeakWatts(direction)
+                  - sumExcessWatts(columnIndexes[droppedPointCount + peakIndex], entry.getValue());
+      long peakWatts = level.addTrim(trimThousandths).computePeakWatts(direction);
+      long errorWatts =
+          Math.max(assigned.computePeakWatts(direction), feasible.computePeakWatts(direction))
+              - Math.min(peakWatts, deliverableWatts);
+      long presentErrorWatts =
+          Math.abs(
+              direction.getMagnitude(assigned.computeWatts(timeMillis))
+                  - direction.getMagnitude(feasible.computeWatts(timeMillis)));
+      if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts) {
+        misfit = Misfit.MATERIAL;
+      } else if (errorWatts > 0 && misfit == Misfit.NONE) {
+        misfit = Misfit.MINOR;
+      }
+    }
+    return misfit;
+  }
+
+  private void updateCandidates(LimitedRegion limited) {
+    BitSet changedOffsets = limited.region().takeChangedOffsets();
+    for (int column = 0; column < candidatesByColumn.length; column++) {
+      if (!limits.equals(limited.limits())) {
+        candidatesByColumn[column] = null;
+      } else if (candidatesByColumn[column] != null) {
+        candidatesByColumn[column].or(changedOffsets);
+      }
+    }
+    limits = limited.limits();
+  }
+
+  /** Returns the power of a column that exceeds its batteries' capacities. */
+  private long sumExcessWatts(int column, Capacity capacity) {
+    int[] setpoints = setpointsByColumn[column];
+    BitSet candidates = candidatesByColumn[column];
+    if (candidates == null) {
+      candidates = capacity.findExceedingOffsets(setpoints);
+      candidatesByColumn[column] = candidates;
+    }
+    long excessWatts = 0;
+    for (int i = candidates.nextSetBit(0); i >= 0; i = candidates.nextSetBit(i + 1)) {
+      int watts = i < setpoints.length ? Math.abs(setpoints[i]) - capacity.getWatts(i) : 0;
+      if (watts > 0) {
+        excessWatts += watts;
+      } else {
+        candidates.clear(i);
+      }
+    }
+    return excessWatts;
+  }
+
+  /**
+   * An instruction's own entry has only the operator's points, and setpoints that each battery can
+   * hold to its end. Returns whether it lacks a point at 0 W, or whether setpoints that are too
+   * small to be delivered make up a material error, and more than one remainder.
+   */
+  private boolean isCoarse() {
+    Profile profile = assignment.profile();
+    byte[] columnIndexes = assignment.split().columnIndexes();
+    long[] totalWatts = new long[setpointsByColumn.length];
+    for (int point = 0; point < columnIndexes.length; point++) {
+      totalWatts[columnIndexes[point]] = Math.abs(profile.watts()[point]);
+    }
+    for (int column = 0; column < totalWatts.length; column++) {
+      long smallWatts = totalWatts[column] == 0 ? 0 : sumSmallWatts(setpointsByColumn[column]);
+      if (smallWatts >= Capacity.MIN_WATTS
+          && smallWatts * MATERIAL_ERROR_DIVISOR > totalWatts[column]) {
+        return true;
+      }
+    }
+    return profile.divideAtZero().watts().length > profile.watts().length;
+  }
+
+  /** It has no branch, because setpoints are 0 W or large at random. */
+  private static long sumSmallWatts(int[] setpoints) {
+    long smallWatts = 0;
+    for (int watts : setpoints) {
+      smallWatts += Math.abs(watts) & ((Math.abs(watts) - Capacity.MIN_WATTS) >> 31);
+    }
+    return smallWatts;
+  }
+}

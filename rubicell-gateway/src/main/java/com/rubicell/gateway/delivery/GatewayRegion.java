@@ -170,7 +170,7 @@ final class GatewayRegion {
    * Takes newer setpoints, or the current ones for another set of batteries, and queues their
    * fan-out.
    */
-  void applyFeed(RegionFeed feed, int windowMillis, long nowMillis) {
+  void applyFeed(RegionFeed feed, int[] rosterOffsets, int windowMillis, long nowMillis) {
     if (feed.key().setpointIndex() > latestIndex) {
       if (current != null) {
         current.releaseColumns();
@@ -187,7 +187,7 @@ final class GatewayRegion {
       batches.add(current);
     }
     if (current != null) {
-      current.setColumns(feed, table);
+      current.setColumns(feed, rosterOffsets, table);
       queueRows(current, nowMillis);
     }
     barrierRegionIndexes.set(regionIndex);

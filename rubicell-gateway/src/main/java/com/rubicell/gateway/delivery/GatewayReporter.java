@@ -76,6 +76,11 @@ final class GatewayReporter {
     }
   }
 
+  /** See {@link ReportSender#getRosterOffsets}. */
+  int[] getRosterOffsets(int regionIndex, long rosterSequence) {
+    return reportSender.getRosterOffsets(regionIndex, rosterSequence);
+  }
+
   void handleReceipt(GatewayUpdate.ReportReceipt receipt) {
     reportSender.handleReceipt(receipt);
     if (isReportUrgent) {

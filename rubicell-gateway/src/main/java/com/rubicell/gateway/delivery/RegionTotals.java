@@ -2,13 +2,13 @@ package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.delivery.message.RecentBatteries;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 
 /** The sums over the reporting sessions of one region, collected during one second. */
@@ -29,7 +29,7 @@ final class RegionTotals {
 
   private final BitSet limitedRows = new BitSet();
   private final BitSet steadyRows = new BitSet();
-  private final List<GatewayReport.RecentBattery> recentBatteries = new ArrayList<>();
+  private final List<RecentBatteries.Battery> recentBatteries = new ArrayList<>();
   private long deliveredWatts;
   private final OutputTotals outputs = new OutputTotals();
   private final OutputTotals outdatedOutputs = new OutputTotals();
@@ -64,9 +64,9 @@ final class RegionTotals {
     deliveredWatts += outputWatts;
     boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
     if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
-      int readingWatts = hasReading ? session.meteredWatts : GatewayReport.RecentBattery.NO_READING;
+      int readingWatts = hasReading ? session.meteredWatts : RecentBatteries.NO_READING;
       recentBatteries.add(
-          new GatewayReport.RecentBattery(session.offset, readingWatts, outputWatts, isOverdue));
+          new RecentBatteries.Battery(session.offset, readingWatts, outputWatts, isOverdue));
     } else {
       steadyRows.set(session.row);
     }
@@ -105,7 +105,6 @@ final class RegionTotals {
     for (int index = 0; index < rows.length; index++) {
       limits[index] = table.powerLimits[rows[index]];
     }
-    recentBatteries.sort(Comparator.comparingInt(GatewayReport.RecentBattery::offset));
     reportSender.setScan(
         new GatewayReport.RegionSummary(
             region.regionIndex,
@@ -114,7 +113,7 @@ final class RegionTotals {
             getOutput(),
             belowReserveWattHours,
             aboveCapacityWattHours,
-            recentBatteries),
+            RecentBatteries.create(recentBatteries)),
         new OffsetValues(table.selectOffsets(rows), limits),
         table.selectOffsets(table.sortRowsByOffset(steadyRows)));
   }

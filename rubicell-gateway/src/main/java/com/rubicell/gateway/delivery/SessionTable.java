@@ -1,6 +1,5 @@
 package com.rubicell.gateway.delivery;
 
-import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -57,8 +56,8 @@ final class SessionTable {
   /** Each element is an offset in the high half and its row in the low half. */
   private long[] sortedKeys = {};
 
-  private byte[] lastPackedOffsets = {};
-  private int[] lastUnpackedRows = {};
+  private int[] lastRosterOffsets = {};
+  private int[] lastRosterRows = {};
 
   int getRowCount() {
     return rowByOffset.size();
@@ -80,14 +79,13 @@ final class SessionTable {
   }
 
   /** Returns the row of each offset, without copying. They change only with the roster. */
-  int[] unpackRows(byte[] packedOffsets) {
-    if (!Arrays.equals(packedOffsets, lastPackedOffsets)) {
-      int[] rows = PackedOffsets.decode(packedOffsets);
-      Arrays.setAll(rows, position -> internOffset(rows[position]));
-      lastPackedOffsets = packedOffsets;
-      lastUnpackedRows = rows;
+  int[] getRosterRows(int[] rosterOffsets) {
+    if (!Arrays.equals(rosterOffsets, lastRosterOffsets)) {
+      lastRosterRows = new int[rosterOffsets.length];
+      Arrays.setAll(lastRosterRows, position -> internOffset(rosterOffsets[position]));
     }
-    return lastUnpackedRows;
+    lastRosterOffsets = rosterOffsets;
+    return lastRosterRows;
   }
 
   /** Returns {@code rows} by ascending offset. */

@@ -46,11 +46,11 @@ final class SetpointBatch {
   }
 
   /** Replaces the batteries that the batch covers, unless {@code feed} covers none. */
-  void setColumns(RegionFeed feed, SessionTable table) {
+  void setColumns(RegionFeed feed, int[] rosterOffsets, SessionTable table) {
     if (feed.columns().isEmpty()) {
       return;
     }
-    int[] rowByPosition = table.unpackRows(feed.offsets());
+    int[] rowByPosition = table.getRosterRows(rosterOffsets);
     rows = new BitSet(table.getRowCount());
     heldRows = new BitSet(table.getRowCount());
     columns = new int[feed.columns().size()][table.getRowCount()];

@@ -213,6 +213,7 @@ final class GatewayFeed {
               ++updateSequence,
               sentIndex,
               sentIndex,
+              getRosterSequence(),
               List.of(),
               Optional.empty(),
               Optional.empty(),
@@ -235,6 +236,7 @@ final class GatewayFeed {
     long sequence = ++updateSequence;
     List<RegionSetpoints> setpoints = state.listSetpoints(previousIndex, requestedRegions);
     List<RegionRoster> currentRosters = rosters;
+    long rosterSequence = getRosterSequence();
     Optional<GatewayUpdate.EnrolmentChanges> changes =
         state.findEnrolmentChangesAfter(previousIndex, host);
     Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
@@ -249,10 +251,15 @@ final class GatewayFeed {
                 sequence,
                 previousIndex,
                 index,
+                rosterSequence,
                 selectSetpoints(setpoints, currentRosters),
                 changes,
                 grant,
                 receipt));
+  }
+
+  private long getRosterSequence() {
+    return isReportOnWorker ? reportSequence - 1 : reportSequence;
   }
 
   private static List<RegionFeed> selectSetpoints(

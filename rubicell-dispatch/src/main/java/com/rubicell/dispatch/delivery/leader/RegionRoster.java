@@ -1,25 +1,21 @@
 package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
-import com.rubicell.dispatch.delivery.message.PackedOffsets;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
 import com.rubicell.model.column.ColumnSelector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /** A gateway's batteries in one region, by ascending offset. Any thread may use it. */
-record RegionRoster(int[] offsets, byte[] packedOffsets) {
-  static final RegionRoster EMPTY = ofOffsets(new int[0]);
-
-  static RegionRoster ofOffsets(int[] offsets) {
-    return new RegionRoster(offsets, PackedOffsets.encode(offsets));
-  }
+record RegionRoster(int[] offsets) {
+  static final RegionRoster EMPTY = new RegionRoster(new int[0]);
 
   RegionFeed selectSetpoints(RegionSetpoints setpoints) {
-    int position = Arrays.binarySearch(offsets, setpoints.batteryCount());
-    int selectedCount = position >= 0 ? position : -position - 1;
+    int selectedCount = offsets.length;
+    while (selectedCount > 0 && offsets[selectedCount - 1] >= setpoints.batteryCount()) {
+      selectedCount--;
+    }
     List<byte[]> columns = new ArrayList<>();
     if (selectedCount > 0) {
       for (ColumnSelector column : setpoints.columns().get()) {
@@ -32,7 +28,6 @@ record RegionRoster(int[] offsets, byte[] packedOffsets) {
         setpoints.startMillis(),
         setpoints.pointOffsetsMillis(),
         setpoints.isStop(),
-        packedOffsets,
         columns,
         setpoints.columnIndexByPoint(),
         selectBits(setpoints.heldOffsets()));

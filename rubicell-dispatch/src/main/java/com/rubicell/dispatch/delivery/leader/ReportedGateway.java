@@ -81,7 +81,7 @@ final class ReportedGateway {
         while (newRosters.size() <= delta.regionIndex()) {
           newRosters.add(RegionRoster.EMPTY);
         }
-        newRosters.set(delta.regionIndex(), RegionRoster.ofOffsets(offsets));
+        newRosters.set(delta.regionIndex(), new RegionRoster(offsets));
       }
       if (delta.removedOffsets().length > 0) {
         if (region.formerOffsets == null) {

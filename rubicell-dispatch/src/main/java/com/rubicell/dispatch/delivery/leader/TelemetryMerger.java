@@ -1,9 +1,9 @@
 package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
-import com.rubicell.dispatch.delivery.message.GatewayReport.RecentBattery;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.delivery.message.RecentBatteries;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +37,7 @@ final class TelemetryMerger {
   }
 
   private static final class RegionSums {
-    private final Map<GatewayKey, List<RecentBattery>> recentByGateway = new LinkedHashMap<>();
+    private final Map<GatewayKey, RecentBatteries> recentByGateway = new LinkedHashMap<>();
     private RegionOutput output = RegionOutput.ZERO;
     private long meteredWatts;
     private int batteryCount;
@@ -52,7 +52,7 @@ final class TelemetryMerger {
       output = output.add(summary.output(), sign);
       meteredWatts += sign * summary.meteredWatts();
       batteryCount += sign * summary.reportingBatteryCount();
-      if (!summary.recentBatteries().isEmpty()) {
+      if (summary.recentBatteries().offsets().length > 0) {
         recentByGateway.compute(key, (_, _) -> sign > 0 ? summary.recentBatteries() : null);
       }
     }
@@ -151,17 +151,15 @@ final class TelemetryMerger {
     long duplicateWatts = 0;
     var countedOffsets = new BitSet();
     for (boolean isOverdue : new boolean[] {false, true}) {
-      for (List<RecentBattery> batteries : sums.recentByGateway.values()) {
-        for (RecentBattery battery : batteries) {
-          int offset = battery.offset();
-          if (battery.isOverdue() != isOverdue) {
-            continue;
-          }
+      for (RecentBatteries recent : sums.recentByGateway.values()) {
+        int endRow = isOverdue ? recent.offsets().length : recent.firstOverdueRow();
+        for (int row = isOverdue ? recent.firstOverdueRow() : 0; row < endRow; row++) {
+          int offset = recent.offsets()[row];
           if (countedOffsets.get(offset)
               || (offset < sums.steadyCounts.length && sums.steadyCounts[offset] > 0)) {
-            duplicateWatts += battery.deliveredWatts();
-            if (battery.meteredWatts() != RecentBattery.NO_READING) {
-              meteredWatts -= battery.meteredWatts();
+            duplicateWatts += recent.deliveredWatts()[row];
+            if (recent.meteredWatts()[row] != RecentBatteries.NO_READING) {
+              meteredWatts -= recent.meteredWatts()[row];
               batteryCount--;
             }
           }

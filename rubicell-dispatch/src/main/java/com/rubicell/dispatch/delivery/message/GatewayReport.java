@@ -42,17 +42,7 @@ public record GatewayReport(
       RegionOutput output,
       long belowReserveWattHours,
       long aboveCapacityWattHours,
-      List<RecentBattery> recentBatteries) {}
-
-  /**
-   * A battery that another gateway may count too, with its part of the sums.
-   *
-   * @param meteredWatts {@link #NO_READING} without a recent reading
-   * @param isOverdue whether its status is overdue, so that it may have left
-   */
-  public record RecentBattery(int offset, int meteredWatts, int deliveredWatts, boolean isOverdue) {
-    public static final int NO_READING = Integer.MIN_VALUE;
-  }
+      RecentBatteries recentBatteries) {}
 
   /**
    * How far the gateway has come in one region.

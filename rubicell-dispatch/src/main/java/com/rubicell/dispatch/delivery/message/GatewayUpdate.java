@@ -13,6 +13,7 @@ import java.util.Optional;
  *
  * @param feedId increases whenever a leader starts to serve the gateway without its earlier reports
  * @param sequence orders the updates of one {@code feedId}
+ * @param rosterSequence the last report whose rosters the leader has applied
  */
 @MessageId(254)
 public record GatewayUpdate(
@@ -21,6 +22,7 @@ public record GatewayUpdate(
     long sequence,
     long previousIndex,
     long index,
+    long rosterSequence,
     List<RegionFeed> regions,
     Optional<EnrolmentChanges> enrolmentChanges,
     Optional<Grant> grant,

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Encodes a bitmap without its zero bytes. Unlike {@link PackedOffsets}, it takes no longer for a
- * fragmented set, such as the batteries that a sparse split changes.
+ * Encodes a bitmap without its zero bytes. It is compact both for the adjacent batteries of a hub,
+ * and for a few scattered ones.
  *
  * <p>Each group of 64 words starts with a mask of its non-zero words. Each of those is a mask of
  * its non-zero bytes, and then these bytes. An empty bitmap has no bytes.

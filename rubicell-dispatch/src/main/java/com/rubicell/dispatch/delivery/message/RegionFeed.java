@@ -4,14 +4,14 @@ import com.rubicell.protocol.Since;
 import java.util.List;
 
 /**
- * A region's current setpoints, restricted to one gateway's batteries.
+ * A region's current setpoints, restricted to one gateway's roster as of {@link
+ * GatewayUpdate#rosterSequence}.
  *
- * @param offsets the packed offsets of the gateway's last roster; empty if the leader has none
- * @param columns packed watts in the order of {@code offsets}. Batteries that joined the region
- *     after the split are at the end of {@code offsets} and have no value.
+ * @param columns packed watts in the order of the roster. Batteries that joined the region after
+ *     the split are at the end of the roster and have no value.
  * @param columnIndexByPoint the element of {@code columns} that each profile point uses
- * @param heldRows a bitmap, in the order of {@code offsets}, of the batteries that follow their
- *     setpoint even if it is 0 W
+ * @param heldRows a bitmap, in the order of the roster, of the batteries that follow their setpoint
+ *     even if it is 0 W
  */
 public record RegionFeed(
     DeliveryKey key,
@@ -19,7 +19,6 @@ public record RegionFeed(
     long startMillis,
     int[] pointOffsetsMillis,
     boolean isStop,
-    byte[] offsets,
     List<byte[]> columns,
     byte[] columnIndexByPoint,
     @Since(6) byte[] heldRows) {}

@@ -44,6 +44,13 @@ public final class ReportSender {
     /** The next leader needs these, because their final records are not known to be committed. */
     private final List<Result> reportedResults = new ArrayList<>();
 
+    /**
+     * The roster before the report {@link #rosterSequence}, which is the last to include the
+     * region.
+     */
+    private int[] previousOffsets = {};
+
+    private long rosterSequence;
     private @Nullable RegionSummary summary;
     private long openIndex = RegionProgress.NO_OPEN_INDEX;
     private long missedIndex;
@@ -97,6 +104,17 @@ public final class ReportSender {
     if (hasNewBattery) {
       requestedRegions.set(regionIndex);
     }
+  }
+
+  /**
+   * Returns the batteries that a {@link RegionFeed} with columns covers. The leader has applied the
+   * last report or the one before it.
+   */
+  public int[] getRosterOffsets(int regionIndex, long rosterSequence) {
+    Region region = getRegion(regionIndex);
+    return rosterSequence >= region.rosterSequence
+        ? region.roster.reported.offsets()
+        : region.previousOffsets;
   }
 
   /** Sets what a scan of one region has found. {@code steadyOffsets} must ascend. */
@@ -170,6 +188,8 @@ public final class ReportSender {
     List<RegionProgress> progress = new ArrayList<>();
     for (int regionIndex : changedRegions.stream().toArray()) {
       Region region = regions.get(regionIndex);
+      region.previousOffsets = region.roster.reported.offsets();
+      region.rosterSequence = sequence + 1;
       region.roster.addDelta(regionIndex, rosters);
       region.limits.addDelta(regionIndex, limits);
       region.steadyOffsets.addDelta(regionIndex, steadyOffsets);

@@ -536,6 +536,10 @@ final class Consensus {
                 reason));
   }
 
+  void setPreparedToLead(boolean isPrepared) {
+    state.isPreparedToLead = isPrepared;
+  }
+
   void setReachesDispatch(boolean reachesDispatch) {
     placement.setReachesDispatch(reachesDispatch);
   }
@@ -682,7 +686,7 @@ final class Consensus {
             state.log.isDiskLow(),
             state.log.isDiskCritical(),
             entryDelay.getDelayMillis(state.getRunningNanos()),
-            retiring || applier.hasBacklog() || isLagging(),
+            retiring || !state.isPreparedToLead || applier.hasBacklog() || isLagging(),
             state.log.isDiskExhausted()));
   }
 

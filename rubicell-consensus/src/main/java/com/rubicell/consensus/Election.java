@@ -68,7 +68,7 @@ final class Election {
     deadlineExtended = false;
     long baseNanos = state.options.electionTimeoutNanos();
     int rank = Math.floorMod(state.self - lastLeader - 1, state.replicas.size());
-    if (applier.hasBacklog()) {
+    if (applier.hasBacklog() || !state.isPreparedToLead) {
       rank += state.replicas.size(); // As the leader it could not append until it has caught up.
     }
     long timeoutNanos = baseNanos + rank * baseNanos / 4;

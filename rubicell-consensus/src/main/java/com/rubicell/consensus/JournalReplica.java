@@ -148,6 +148,14 @@ public final class JournalReplica implements ReplicatedJournal {
     getConsensus().setReachesDispatch(reachesDispatch);
   }
 
+  /**
+   * While {@code isPrepared} is false, this replica is no successor in a handover, and campaigns
+   * only after all prepared replicas have had their turns.
+   */
+  public void setPreparedToLead(boolean isPrepared) {
+    getConsensus().setPreparedToLead(isPrepared);
+  }
+
   /** Returns how often this host's wall clock has stepped since the start. */
   public long getClockStepCount() {
     return state.clock.getStepCount();

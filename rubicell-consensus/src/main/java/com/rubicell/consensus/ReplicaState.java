@@ -32,6 +32,9 @@ final class ReplicaState {
   /** While {@link ChainCheck} runs, no {@link ReplicaMessage} is sent or handled. */
   boolean isChainVerified = true;
 
+  /** See {@link JournalReplica#setPreparedToLead}. */
+  boolean isPreparedToLead = true;
+
   private final List<NodeId> peers;
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;

@@ -30,7 +30,7 @@ public final class DispatchNode {
 
   private DispatchNode() {}
 
-  public static void start(NodeContext context) {
+  static void start(NodeContext context, SoftHeapLimit heapLimit) {
     JournalReplica journal = Replicas.open(context);
     var replica =
         new DispatchReplica(
@@ -42,10 +42,14 @@ public final class DispatchNode {
     journal.start(replica);
     LinkHealthReporter.registerSource(context, () -> List.of(journal.getStatus().peerLinks()));
     CompletableFuture<Void> warmUp = startWarmUp(context);
+    var heap = new HeapReservation(heapLimit, journal, replica);
+    heap.updateReservation();
+    context.getEnvironment().scheduleRepeating(METRICS_INTERVAL_NANOS, heap::updateReservation);
     context.setStatusSource(
         () -> {
           NodeStatus status = Replicas.describeStatus(journal.getStatus());
-          return new NodeStatus(status.ready() && warmUp.isDone(), status.details());
+          return new NodeStatus(
+              status.ready() && warmUp.isDone() && heap.updateReservation(), status.details());
         });
     registerGauge(
         context,

@@ -3,7 +3,6 @@ package com.rubicell.node;
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.node.cluster.JvmOptions;
 import com.rubicell.node.scheduling.ThreadScheduler;
-import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,12 +32,8 @@ public final class NodeMain {
     limitAddressCaching();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltNode(failure));
     try {
-      SoftHeapLimit heapLimit = SoftHeapLimit.startAdjusting();
-      NodeContext context = startNode(nodeDirectory);
+      NodeContext context = startNode(nodeDirectory, SoftHeapLimit.startAdjusting());
       ThreadScheduler.startForNode(context.getNodeId().role());
-      if (context.getNodeId().role() == NodeRole.DISPATCH) {
-        heapLimit.enableHeapTouching();
-      }
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context), "shutdown"));
       getLogger().info("{} started", context.getNodeId());
     } catch (ExecutionException e) {
@@ -56,8 +51,13 @@ public final class NodeMain {
   /** Starts a node in this process. A failure on its node thread halts the process. */
   public static NodeContext startNode(Path nodeDirectory)
       throws IOException, InterruptedException, ExecutionException {
+    return startNode(nodeDirectory, new SoftHeapLimit());
+  }
+
+  private static NodeContext startNode(Path nodeDirectory, SoftHeapLimit heapLimit)
+      throws IOException, InterruptedException, ExecutionException {
     NodeContext context = new NodeContext(nodeDirectory, NodeMain::haltNode);
-    context.start(NodeMain::startRole);
+    context.start(_ -> startRole(context, heapLimit));
     return context;
   }
 
@@ -77,10 +77,10 @@ public final class NodeMain {
         "networkaddress.cache.stale.ttl", Long.toString(Duration.ofDays(1).toSeconds()));
   }
 
-  private static void startRole(NodeContext context) throws Exception {
+  private static void startRole(NodeContext context, SoftHeapLimit heapLimit) throws Exception {
     switch (context.getNodeId().role()) {
       case API -> ApiNode.start(context);
-      case DISPATCH -> DispatchNode.start(context);
+      case DISPATCH -> DispatchNode.start(context, heapLimit);
       case METERING -> MeteringNode.start(context);
       case GATEWAY -> GatewayNode.start(context);
       case SETTLER -> SettlerNode.start(context);

@@ -10,9 +10,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps ZGC's soft heap limit at twice the live data, and at least at its configured value. A low
- * limit keeps a small node's memory small, but with more live data than the limit ZGC collects
- * continuously.
+ * Keeps ZGC's soft heap limit at twice the live data, and at least at its configured value and at
+ * the {@linkplain #reserveHeap reserved} size. A low limit keeps a small node's memory small, but
+ * with more live data than the limit ZGC collects continuously.
  */
 public final class SoftHeapLimit {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
@@ -22,10 +22,12 @@ public final class SoftHeapLimit {
 
   private static final int TOUCH_BLOCK_BYTES = 32 << 10;
 
-  private volatile boolean touchesHeap;
-  private long touchedBytes;
+  private volatile long reservedBytes;
+  private volatile long touchedBytes;
+  private boolean isAdjusting;
 
-  private SoftHeapLimit() {}
+  /** Creates a limit that has no effect. */
+  SoftHeapLimit() {}
 
   /** Starts adjusting the limit once a second. Does nothing under another collector. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
@@ -33,6 +35,7 @@ public final class SoftHeapLimit {
     var limit = new SoftHeapLimit();
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals("ZGC Old Generation")) {
+        limit.isAdjusting = true;
         var hotSpot = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         long configuredBytes = Long.parseLong(hotSpot.getVMOption(OPTION_NAME).getValue());
         Executors.newSingleThreadScheduledExecutor(
@@ -51,23 +54,37 @@ public final class SoftHeapLimit {
   }
 
   /**
-   * Makes the heap resident up to each limit in advance. In a virtual machine, the first use of
-   * memory can take 6 ms for each megabyte, which then stalls the whole process. See
-   * journal/separate-machines.md.
+   * Keeps the limit at {@code byteCount} or more, and makes the heap resident up to each limit in
+   * advance. In a virtual machine, the first use of memory can take 6 ms for each megabyte, which
+   * then stalls the whole process. See journal/separate-machines.md.
    */
-  void enableHeapTouching() {
-    touchesHeap = true;
+  void reserveHeap(long byteCount) {
+    reservedBytes = byteCount;
   }
 
-  private void setLimit(HotSpotDiagnosticMXBean hotSpot, long requestedBytes) {
+  /** Returns whether the reserved heap is resident, as far as it will be. */
+  boolean isResident() {
+    return !isAdjusting || !needsTouching(computeResidentBytes(reservedBytes));
+  }
+
+  /** Half of the maximum stays free, so that touching cannot exhaust the heap. */
+  private static long computeResidentBytes(long limitBytes) {
+    return Math.min(limitBytes + HEADROOM_BYTES, Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  private boolean needsTouching(long residentBytes) {
+    return residentBytes > touchedBytes + Math.max(HEADROOM_BYTES / 2, touchedBytes / 16);
+  }
+
+  private void setLimit(HotSpotDiagnosticMXBean hotSpot, long minBytes) {
     long maxBytes = Runtime.getRuntime().maxMemory();
-    // Half of the maximum stays free, so that touching cannot exhaust the heap.
-    long targetBytes = Math.min(requestedBytes + HEADROOM_BYTES, maxBytes / 2);
-    if (touchesHeap && targetBytes > touchedBytes + HEADROOM_BYTES / 2) {
+    long requestedBytes = Math.max(minBytes, reservedBytes);
+    long targetBytes = computeResidentBytes(requestedBytes);
+    if (reservedBytes > 0 && needsTouching(targetBytes)) {
       hotSpot.setVMOption(OPTION_NAME, Long.toString(maxBytes));
       fillHeap(targetBytes);
-      touchedBytes = targetBytes;
       System.gc(); // Otherwise the blocks would count as live data.
+      touchedBytes = targetBytes;
     }
     hotSpot.setVMOption(OPTION_NAME, Long.toString(Math.min(requestedBytes, maxBytes)));
   }

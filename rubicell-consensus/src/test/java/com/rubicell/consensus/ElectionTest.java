@@ -44,6 +44,20 @@ class ElectionTest {
     assertEquals(leader.getStatus().term() + 1, cluster.waitForLeader().getStatus().term());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void unpreparedReplicaIsElectedOnlyIfNoOtherIsPrepared(int unpreparedCount) {
+    for (int rank = 1; rank <= unpreparedCount; rank++) {
+      cluster.getPeer(leader, rank).getJournal().setPreparedToLead(false);
+    }
+    cluster.commitEntries(10);
+    cluster.runUntil(cluster::isConverged);
+    leader.getEnvironment().pause();
+    cluster.runForMillis(3 * SimulatedCluster.ELECTION_TIMEOUT_MILLIS);
+    assertEquals(
+        List.of(cluster.getPeer(leader, unpreparedCount == 1 ? 2 : 1)), cluster.getLeaders());
+  }
+
   @Test
   void firstRankWinsAlthoughItMissedTheLastEntry() {
     cluster.runUntil(cluster::isConverged);

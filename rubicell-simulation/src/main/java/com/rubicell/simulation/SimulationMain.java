@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -36,6 +37,11 @@ public final class SimulationMain implements Callable<Integer> {
       description = "Skips the seeds of other scenarios. One of ${COMPLETION-CANDIDATES}.",
       showDefaultValue = CommandLine.Help.Visibility.NEVER)
   Optional<Scenario> scenario = Optional.empty();
+
+  @Option(
+      names = "--site-loss",
+      description = "Loses a site under load, with a cost of computation.")
+  boolean runsSiteLoss;
 
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   int threadCount = Runtime.getRuntime().availableProcessors();
@@ -73,12 +79,15 @@ public final class SimulationMain implements Callable<Integer> {
     totals
         .getCounts()
         .forEach((name, count) -> System.out.printf(Locale.ROOT, "%,15d  %s%n", count, name));
-    System.out.printf(
-        Locale.ROOT,
-        "%d failing seeds; %.1f simulated hours, %.0f for each core-hour%n",
-        failureCount.get(),
-        simulatedNanos / NANOS_PER_HOUR,
-        (double) simulatedNanos / cpuNanos);
+    System.out.print(failureCount.get() + " failing seeds");
+    if (cpuNanos > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "; %.1f simulated hours, %.0f for each core-hour",
+          simulatedNanos / NANOS_PER_HOUR,
+          (double) simulatedNanos / cpuNanos);
+    }
+    System.out.println();
     return failureCount.get() == 0 ? 0 : 1;
   }
 
@@ -88,7 +97,9 @@ public final class SimulationMain implements Callable<Integer> {
       if (offset >= seedCount) {
         return;
       }
-      if (scenario.isEmpty() || scenario.get() == Scenario.forSeed(firstSeed + offset)) {
+      if (runsSiteLoss) {
+        runSiteLoss(firstSeed + offset);
+      } else if (scenario.isEmpty() || scenario.get() == Scenario.forSeed(firstSeed + offset)) {
         runSeed(firstSeed + offset);
       }
     }
@@ -116,6 +127,20 @@ public final class SimulationMain implements Callable<Integer> {
     addTotals(
         run.getContext(),
         ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos);
+  }
+
+  private void runSiteLoss(long seed) {
+    try {
+      Map<String, Long> counts = SiteLossRun.runSeed(seed);
+      synchronized (this) {
+        totals.incrementCount("seeds");
+        counts.forEach(totals::addCount);
+      }
+    } catch (RuntimeException | AssertionError e) {
+      failureCount.incrementAndGet();
+      System.out.println(
+          "seed " + seed + " failed: " + (e instanceof AssertionError ? e.getMessage() : e));
+    }
   }
 
   private synchronized void addTotals(RunContext context, long runCpuNanos) {

@@ -54,6 +54,13 @@ class SimulationRunTest {
     }
   }
 
+  @Test
+  void leaderWithACostOfComputationAcknowledgesInTimeThroughASiteLoss() {
+    long busyPercent =
+        SiteLossRun.runSeed(1).get("site losses: sum of the leaders' busy percentages");
+    assertTrue(busyPercent > 0, "computation took no simulated time");
+  }
+
   private static RunContext runSeed(long seed) {
     var run = new SimulationRun(seed, /* printsTrace= */ false);
     assertDoesNotThrow(

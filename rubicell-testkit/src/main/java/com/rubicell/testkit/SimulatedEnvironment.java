@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,7 +36,16 @@ public final class SimulatedEnvironment implements Environment {
       };
   private long monotonicBaseNanos;
   private long driftStartNanos;
+  private long workerStartNanos;
   private long workerIdleNanos;
+  private LongSupplier computationClock = () -> 0;
+
+  /** {@link #computationClock} less this is how far the running task is ahead of the simulation. */
+  private long taskOriginNanos;
+
+  private long busyNanos;
+  private boolean isInTask;
+  private boolean isBusy;
   private int driftPpm;
   private long wallClockOffsetMillis;
   private boolean paused;
@@ -74,6 +85,19 @@ public final class SimulatedEnvironment implements Environment {
     return crashed;
   }
 
+  /**
+   * Makes tasks take simulated time: as much as {@code clock}, in nanoseconds, advances during
+   * each. A task's effects are delayed by the time that it has taken, and further inputs wait.
+   */
+  public void setComputationClock(LongSupplier clock) {
+    computationClock = clock;
+  }
+
+  /** Returns the simulated time that the node thread's tasks have taken. */
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
   /** Sets the error of the wall clock. */
   public void setWallClockOffsetMillis(long offsetMillis) {
     wallClockOffsetMillis = offsetMillis;
@@ -101,13 +125,15 @@ public final class SimulatedEnvironment implements Environment {
 
   @Override
   public long getMonotonicNanos() {
-    long trueNanos = simulation.getElapsedNanos() - driftStartNanos;
+    long trueNanos = simulation.getElapsedNanos() + getTaskNanos() - driftStartNanos;
     return monotonicBaseNanos + trueNanos + Math.floorDiv(trueNanos * driftPpm, MILLION);
   }
 
   @Override
   public long getWallClockMillis() {
-    return simulation.getTimeMillis() + wallClockOffsetMillis;
+    return Simulation.START_TIME_MILLIS
+        + (simulation.getElapsedNanos() + getTaskNanos()) / MILLION
+        + wallClockOffsetMillis;
   }
 
   @Override
@@ -118,8 +144,17 @@ public final class SimulatedEnvironment implements Environment {
   @Override
   public void send(NodeId destination, Message message) {
     if (!crashed) {
-      simulation.getNetwork().sendMessage(nodeId, destination, message);
+      simulation.getNetwork().sendMessage(nodeId, destination, message, getTaskNanos());
     }
+  }
+
+  /** In production, a link thread builds the message, so that takes no time of the node thread. */
+  @Override
+  public void sendDeferred(NodeId destination, Supplier<Message> builder) {
+    long startNanos = computationClock.getAsLong();
+    Message message = builder.get();
+    taskOriginNanos += computationClock.getAsLong() - startNanos;
+    send(destination, message);
   }
 
   @Override
@@ -157,15 +192,29 @@ public final class SimulatedEnvironment implements Environment {
 
   @Override
   public void execute(Runnable task) {
-    simulation.schedule(0, () -> handleInput(task, deferredTasks));
+    simulation.schedule(getTaskNanos(), () -> handleInput(task, deferredTasks));
   }
 
   /** The worker lags behind the node thread by a random time, and keeps the order of its tasks. */
   @Override
   public void executeOnWorker(Runnable task) {
     long nowNanos = simulation.getElapsedNanos();
-    workerIdleNanos = Math.max(workerIdleNanos, nowNanos + random.nextLong(MAX_WORKER_LAG_NANOS));
-    simulation.schedule(workerIdleNanos - nowNanos, () -> handleInput(task, deferredTasks));
+    long lagNanos = getTaskNanos() + random.nextLong(MAX_WORKER_LAG_NANOS);
+    workerStartNanos = Math.max(workerStartNanos, nowNanos + lagNanos);
+    simulation.schedule(
+        workerStartNanos - nowNanos, () -> handleInput(() -> runWorkerTask(task), deferredTasks));
+  }
+
+  /** Only its results show when the task ran, so it runs now, and they wait for earlier tasks. */
+  private void runWorkerTask(Runnable task) {
+    taskOriginNanos -= Math.max(0, workerIdleNanos - simulation.getElapsedNanos());
+    task.run();
+    workerIdleNanos = simulation.getElapsedNanos() + getTaskNanos();
+    taskOriginNanos = computationClock.getAsLong();
+  }
+
+  private long getTaskNanos() {
+    return isInTask ? computationClock.getAsLong() - taskOriginNanos : 0;
   }
 
   void receiveMessage(NodeId source, Message message) {
@@ -179,7 +228,7 @@ public final class SimulatedEnvironment implements Environment {
     if (crashed) {
       return;
     }
-    if (paused || !deferredInputs.isEmpty()) {
+    if (paused || isBusy || !deferredInputs.isEmpty()) {
       deferredInputs.add(input);
     } else {
       runInput(input);
@@ -188,7 +237,7 @@ public final class SimulatedEnvironment implements Environment {
 
   private void runDeferredInputs() {
     double taskProbability = random.nextDouble();
-    while (!paused && !(deferredTasks.isEmpty() && deferredMessages.isEmpty())) {
+    while (!paused && !isBusy && !(deferredTasks.isEmpty() && deferredMessages.isEmpty())) {
       boolean takesTask =
           deferredMessages.isEmpty()
               || (!deferredTasks.isEmpty() && random.nextDouble() < taskProbability);
@@ -197,11 +246,25 @@ public final class SimulatedEnvironment implements Environment {
   }
 
   private void runInput(Runnable input) {
+    isInTask = true;
+    taskOriginNanos = computationClock.getAsLong();
     try {
       input.run();
     } catch (RuntimeException e) {
       crash();
       exceptionHandler.accept(e);
+    }
+    long taskNanos = getTaskNanos();
+    isInTask = false;
+    if (taskNanos > 0) {
+      busyNanos += taskNanos;
+      isBusy = true;
+      simulation.schedule(
+          taskNanos,
+          () -> {
+            isBusy = false;
+            runDeferredInputs();
+          });
     }
   }
 
@@ -218,7 +281,8 @@ public final class SimulatedEnvironment implements Environment {
     /** Converts the delay to true time, rounding up so that the timer is never early. */
     void start(long delayNanos) {
       long trueNanos = delayNanos - Math.floorDiv(delayNanos * driftPpm, MILLION + driftPpm);
-      simulation.schedule(trueNanos, () -> handleInput(this::runTask, deferredTasks));
+      simulation.schedule(
+          getTaskNanos() + trueNanos, () -> handleInput(this::runTask, deferredTasks));
     }
 
     private void runTask() {

@@ -105,7 +105,8 @@ public final class SimulatedNetwork {
     }
   }
 
-  void sendMessage(NodeId source, NodeId destination, Message message) {
+  /** The message leaves {@code departureDelayNanos} from now. */
+  void sendMessage(NodeId source, NodeId destination, Message message, long departureDelayNanos) {
     byte[] bytes = encodeMessage(message.getClass(), message);
     simulation.addToTrace(31L * destination.hashCode() + Arrays.hashCode(bytes));
     boolean allowed = true;
@@ -130,7 +131,7 @@ public final class SimulatedNetwork {
     long nowNanos = simulation.getElapsedNanos();
     int lane = message.getLane().ordinal();
     link.idleNanosByLane[lane] =
-        Math.max(link.idleNanosByLane[lane], nowNanos)
+        Math.max(link.idleNanosByLane[lane], nowNanos + departureDelayNanos)
             + bytes.length * 1_000_000_000L / link.bytesPerSecond;
     delayNanos += link.idleNanosByLane[lane] - nowNanos;
     if (random.nextDouble() < conditions.duplicateProbability()) {

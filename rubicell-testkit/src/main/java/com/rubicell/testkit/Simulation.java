@@ -9,8 +9,9 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A seeded discrete-event scheduler that runs any number of nodes on the calling thread. The same
- * seed and the same calls give the same sequence of events. Tasks take no simulated time, and tasks
- * that are due at the same time run in the order in which they were scheduled.
+ * seed and the same calls give the same sequence of events. Tasks take no simulated time without
+ * {@link SimulatedEnvironment#setComputationClock}, and tasks that are due at the same time run in
+ * the order in which they were scheduled.
  */
 public final class Simulation {
   /** The true Unix time at which every simulation starts: 2027-01-01T00:00:00Z. */

@@ -337,7 +337,11 @@ public final class GatewayDelivery implements EnrolmentView {
       if (hasGrantExpired && feed.key().setpointIndex() > appliedIndex + 1) {
         region.recordSkippedEntries(clock.getNowMillis() - clock.getInputLagMillis());
       }
-      region.applyFeed(feed, reporter.getRosterOffsets(region.regionIndex, update.rosterSequence()), settings.deliveryWindowMillis(), clock.getNowMillis());
+      region.applyFeed(
+          feed,
+          reporter.getRosterOffsets(region.regionIndex, update.rosterSequence()),
+          settings.deliveryWindowMillis(),
+          clock.getNowMillis());
       sender.scheduler.addWaitingRegion(region);
     }
     hasGap = false;

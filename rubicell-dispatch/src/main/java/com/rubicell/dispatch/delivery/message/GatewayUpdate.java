@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param sequence orders the updates of one {@code feedId}
  * @param rosterSequence the last report whose rosters the leader has applied
  */
-@MessageId(254)
+@MessageId(532)
 public record GatewayUpdate(
     long incarnation,
     long feedId,

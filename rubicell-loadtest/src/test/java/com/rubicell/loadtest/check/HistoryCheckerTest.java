@@ -18,9 +18,12 @@ import com.rubicell.loadtest.history.InstructionRecord.Answer;
 import com.rubicell.loadtest.history.InstructionRecord.SpanPart;
 import com.rubicell.loadtest.history.OperatorHistory;
 import com.rubicell.loadtest.history.OperatorHistory.ObservedStatement;
+import com.rubicell.loadtest.history.RestrictionHistory;
 import com.rubicell.loadtest.workload.ScheduledInstruction;
+import com.rubicell.loadtest.workload.ScheduledRestriction;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.model.csv.FleetRow;
+import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.ClusterSettings;
 import java.io.IOException;
@@ -67,6 +70,10 @@ final class HistoryCheckerTest {
             "no answer",
             Kind.P1_UNANSWERED,
             run -> run.addRecord("d", 40_000, 0, Answer.UNRESOLVED)),
+        new Defect(
+            "setpoint above a limit", Kind.R1_LIMIT_EXCEEDED, run -> run.addLimits(499, 499)),
+        new Defect(
+            "setpoint after an opt-out", Kind.R1_OPT_OUT_IGNORED, run -> run.addLimits(0, 0)),
         new Defect("missing entry", Kind.P1_LOST, run -> run.decisions.removeFirst()),
         new Defect(
             "other entry hash",
@@ -392,6 +399,7 @@ final class HistoryCheckerTest {
     private final Map<String, Answer> finalAnswers = new HashMap<>();
     private final Map<Integer, ObjLongConsumer<BatteryRecorder>> events = new TreeMap<>();
     private final Map<Long, Span> spansByIndex = new TreeMap<>();
+    private final List<ScheduledRestriction> restrictions = new ArrayList<>();
     private int maxDischargeWatts = 500;
     private String latestTotals = "b,2,300";
     private List<Integer> journaledSecondOffsets = List.of(0, 1);
@@ -520,6 +528,21 @@ final class HistoryCheckerTest {
       finalAnswers.put(id, answer);
     }
 
+    private void addLimits(int exportWatts, int importWatts) {
+      restrictions.add(
+          new ScheduledRestriction(
+              0,
+              new Restriction(
+                  "limit",
+                  "",
+                  List.of("b"),
+                  Optional.empty(),
+                  60_000,
+                  Optional.of(exportWatts),
+                  Optional.of(importWatts),
+                  Optional.empty())));
+    }
+
     private void applySetpoint(int offsetMillis, long index) {
       events.put(
           offsetMillis, (recorder, time) -> recorder.recordSetpoint(0, time, index, 500, true));
@@ -566,7 +589,10 @@ final class HistoryCheckerTest {
                   new FleetRow(
                       "b", "north", 1_000, maxDischargeWatts, 1_000, 500, 10, Optional.empty())),
               records.stream().map(InstructionRecord::instruction).toList(),
-              List.of());
+              List.of(),
+              restrictions);
+      new RestrictionHistory(Map.of("limit", startEpochNanos / 1_000_000), List.of(1L))
+          .write(directory);
       var journaledSeconds = new ReadingSeconds(1);
       journaledSecondOffsets.forEach(offset -> journaledSeconds.addReading(0, offset));
       return new HistoryChecker(workload, directory, new CheckOptions(SETTINGS, true, 0))

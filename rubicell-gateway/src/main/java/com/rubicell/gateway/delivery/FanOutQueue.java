@@ -1,75 +1,89 @@
 package com.rubicell.gateway.delivery;
 
+import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 
 /**
- * The rows of a region's current batch whose batteries may still need something. A row is due, held
- * or deferred. Deferred rows keep their power, and are served when no region has due ones.
+ * The rows of a region's current batch whose batteries may still need something, each with a class.
+ * A row whose power changes has its link class, and is held while that is below the minimum. Any
+ * other is {@link #DEFERRED}, and is served when no region has a row to change.
  */
 public final class FanOutQueue {
-  static final int NO_ROW = -1;
+  static final int DEFERRED = RegionAvailability.LINK_CLASS_COUNT;
 
-  /** Links up to this class need more than half of the delivery window. */
-  private static final int MAX_LONG_LINK_CLASS = BatteryLink.classifyWindow(500) - 1;
-
-  private final BitSet dueRows = new BitSet();
-  private final BitSet heldRows = new BitSet();
-  private final BitSet deferredRows = new BitSet();
+  private static final byte NOT_QUEUED = -1;
 
   /**
-   * The rows on long links. They are served first: they take longest to arrive, and have no time to
-   * spare for a queue on the way.
+   * The classes that need more than half of the delivery window. They are served first: they take
+   * longest to arrive, and have no time to spare for a queue on the way.
    */
-  private final BitSet longRows = new BitSet();
+  private static final int LONG_CLASSES = (1 << BatteryLink.classifyWindow(500)) - 1;
 
-  private int nextLongRow = Integer.MAX_VALUE;
+  private static final int LINK_CLASSES = (1 << DEFERRED) - 1;
+
+  private final int[] countByClass = new int[DEFERRED + 1];
+  private byte[] classByRow = {};
+
+  /** A mask of the classes that have rows. */
+  private int queuedClasses;
+
+  private int minLinkClass;
+  private int nextLongRow;
 
   /** It survives a change of setpoints, so that the last rows never starve. */
   private int nextRow;
 
-  private int maxHeldLinkClass;
   private long waitingSinceMillis;
   private long dueMillis;
   private boolean hasHadTimeSlice;
 
-  /** Makes {@code rows} the due ones, and drops all others. */
-  public void replaceRows(BitSet rows, IntUnaryOperator linkClassByRow, long nowMillis) {
-    if (isEmpty() || (hasHadTimeSlice && heldRows.isEmpty() && dueRows.isEmpty())) {
+  public void replaceRows(BitSet rows, IntUnaryOperator classifier, long nowMillis) {
+    if (isEmpty() || (hasHadTimeSlice && (queuedClasses & LINK_CLASSES) == 0)) {
       waitingSinceMillis = nowMillis;
     }
     // A region that has had a time slice queues again; otherwise frequent instructions for it would
     // starve the others.
     dueMillis = isEmpty() || hasHadTimeSlice ? nowMillis : dueMillis;
     // Long links go first once in each pass over the region, or they could starve the others.
-    nextLongRow = dueRows.isEmpty() ? 0 : nextLongRow;
+    nextLongRow = hasRows(/* isDeferred= */ false) ? nextLongRow : 0;
     hasHadTimeSlice = false;
+    minLinkClass = 0;
     clear();
-    dueRows.or(rows);
-    for (int row = rows.nextSetBit(0); row != NO_ROW; row = rows.nextSetBit(row + 1)) {
-      if (linkClassByRow.applyAsInt(row) <= MAX_LONG_LINK_CLASS) {
-        longRows.set(row);
-      }
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      addRow(row, classifier.applyAsInt(row));
     }
   }
 
   void clear() {
-    dueRows.clear();
-    heldRows.clear();
-    deferredRows.clear();
-    longRows.clear();
+    if (!isEmpty()) {
+      Arrays.fill(classByRow, NOT_QUEUED);
+      Arrays.fill(countByClass, 0);
+      queuedClasses = 0;
+    }
   }
 
   boolean isEmpty() {
-    return dueRows.isEmpty() && heldRows.isEmpty() && deferredRows.isEmpty();
+    return queuedClasses == 0;
   }
 
+  /** Returns whether {@link #pollRow} has a row. */
   boolean hasRows(boolean isDeferred) {
-    return !(isDeferred ? deferredRows : dueRows).isEmpty();
+    return selectClasses(isDeferred) != 0;
   }
 
   boolean containsRow(int row) {
-    return dueRows.get(row) || heldRows.get(row) || deferredRows.get(row);
+    return getRowClass(row) != NOT_QUEUED;
+  }
+
+  boolean isDeferred(int row) {
+    return getRowClass(row) == DEFERRED;
+  }
+
+  /** Returns whether the row is queued and not held. */
+  boolean isReady(int row) {
+    return getRowClass(row) >= minLinkClass;
   }
 
   /** Regions are served in the order of this time. */
@@ -77,56 +91,46 @@ public final class FanOutQueue {
     return dueMillis;
   }
 
-  /** Removes and returns the next due or deferred row, or {@link #NO_ROW}. */
+  /** Removes and returns the next deferred row, or the next other row that is not held. */
   int pollRow(boolean isDeferred) {
-    for (int row = longRows.nextSetBit(nextLongRow);
-        row != NO_ROW;
-        row = longRows.nextSetBit(nextLongRow)) {
-
-      nextLongRow = row + 1;
-      if (dueRows.get(row)) {
-        dueRows.clear(row);
-        return row;
-      }
+    int classes = selectClasses(isDeferred);
+    int row = classByRow.length;
+    if ((classes & LONG_CLASSES) != 0) {
+      row = findRow(nextLongRow, classes & LONG_CLASSES);
     }
-    nextLongRow = Integer.MAX_VALUE;
-    BitSet rows = isDeferred ? deferredRows : dueRows;
-    int row = rows.nextSetBit(nextRow);
-    row = row == NO_ROW ? rows.nextSetBit(0) : row;
-    if (row != NO_ROW) {
-      rows.clear(row);
+    if (row < classByRow.length) {
+      nextLongRow = row + 1;
+    } else {
+      nextLongRow = Integer.MAX_VALUE;
+      row = findRow(nextRow, classes);
+      row = row < classByRow.length ? row : findRow(0, classes);
       nextRow = row + 1;
     }
+    removeRow(row);
     return row;
   }
 
   void removeRow(int row) {
-    dueRows.clear(row);
-    heldRows.clear(row);
-    deferredRows.clear(row);
+    int rowClass = getRowClass(row);
+    if (rowClass != NOT_QUEUED) {
+      classByRow[row] = NOT_QUEUED;
+      if (--countByClass[rowClass] == 0) {
+        queuedClasses &= ~(1 << rowClass);
+      }
+    }
   }
 
   public void recordTimeSlice() {
     hasHadTimeSlice = true;
   }
 
-  void deferRows(BitSet rows) {
-    deferredRows.or(rows);
-  }
-
-  boolean isDeferred(int row) {
-    return deferredRows.get(row);
-  }
-
-  /** Holds a row, or returns false if the region has waited for as long as it may. */
-  boolean holdRow(int row, int linkClass, long nowMillis) {
-    if (isHoldOver(nowMillis)) {
-      return false;
+  /** Queues the row, and returns true, if its link class is held. */
+  boolean holdRow(int row, int linkClass) {
+    if (linkClass < minLinkClass) {
+      removeRow(row);
+      addRow(row, linkClass);
     }
-    maxHeldLinkClass = heldRows.isEmpty() ? linkClass : Math.max(maxHeldLinkClass, linkClass);
-    removeRow(row);
-    heldRows.set(row);
-    return true;
+    return linkClass < minLinkClass;
   }
 
   /** Starts the wait of a resend, unless the region is already waiting. */
@@ -136,16 +140,39 @@ public final class FanOutQueue {
     }
   }
 
-  /** Makes the held rows due again if any of them may be sent. */
-  void releaseHeldRows(int minLinkClass, long nowMillis) {
-    if (!heldRows.isEmpty() && (maxHeldLinkClass >= minLinkClass || isHoldOver(nowMillis))) {
-      dueRows.or(heldRows);
-      nextLongRow = 0;
-      heldRows.clear();
-    }
+  /** Holds the classes below {@code linkClass}, unless the region has waited as long as it may. */
+  void setMinLinkClass(int linkClass, long nowMillis) {
+    int previousClass = minLinkClass;
+    minLinkClass = nowMillis - waitingSinceMillis < BurstHold.MAX_HOLD_MILLIS ? linkClass : 0;
+    nextLongRow = minLinkClass < previousClass ? 0 : nextLongRow;
   }
 
-  private boolean isHoldOver(long nowMillis) {
-    return nowMillis - waitingSinceMillis >= BurstHold.MAX_HOLD_MILLIS;
+  private int selectClasses(boolean isDeferred) {
+    return queuedClasses & (isDeferred ? 1 << DEFERRED : LINK_CLASSES & (-1 << minLinkClass));
+  }
+
+  private int getRowClass(int row) {
+    return row < classByRow.length ? classByRow[row] : NOT_QUEUED;
+  }
+
+  /** Returns the first such row, or a number that is no row. */
+  private int findRow(int fromRow, int classes) {
+    int row = fromRow;
+    // The shift by NOT_QUEUED selects bit 31, which is no class.
+    while (row < classByRow.length && ((classes >> classByRow[row]) & 1) == 0) {
+      row++;
+    }
+    return row;
+  }
+
+  private void addRow(int row, int rowClass) {
+    int length = classByRow.length;
+    if (row >= length) {
+      classByRow = Arrays.copyOf(classByRow, row + row / 8 + 8);
+      Arrays.fill(classByRow, length, classByRow.length, NOT_QUEUED);
+    }
+    classByRow[row] = (byte) rowClass;
+    countByClass[rowClass]++;
+    queuedClasses |= 1 << rowClass;
   }
 }

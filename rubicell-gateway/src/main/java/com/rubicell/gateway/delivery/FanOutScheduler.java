@@ -146,7 +146,7 @@ final class FanOutScheduler {
     remainingSessionCount = MAX_SLICE_SESSION_COUNT;
     minLinkClass = burstHold.computeMinLinkClass(nowMillis);
     for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
-      regions.get(index).queue.releaseHeldRows(minLinkClass, nowMillis);
+      updateHold(regions.get(index), nowMillis);
     }
     // Otherwise resends that keep expiring would hold up regions that have had no time slice.
     isQueueTimeSlice = !isQueueTimeSlice || findNextRegion() == null;
@@ -203,6 +203,7 @@ final class FanOutScheduler {
     // The entry that ends a pause starts another fan-out.
     if (batch != null && session.isAttached && !session.region.pause.isPaused()) {
       session.region.queue.startResendWait(nowMillis);
+      updateHold(session.region, nowMillis);
       if (batch.containsRow(session.row) && serveSession(session, batch, nowMillis)) {
         serveGroup(session.group, nowMillis);
       }
@@ -213,12 +214,10 @@ final class FanOutScheduler {
     boolean isDeferred = !region.queue.hasRows(/* isDeferred= */ false);
     while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
       int row = region.queue.pollRow(isDeferred);
-      if (isDeferred || !holdRow(region, row, nowMillis)) {
-        if (serveRow(region, row, nowMillis)) {
-          region.queue.recordTimeSlice();
-        }
-        serveGroup(region.table.groups[row], nowMillis);
+      if (serveRow(region, row, nowMillis)) {
+        region.queue.recordTimeSlice();
       }
+      serveGroup(region.table.groups[row], nowMillis);
     }
   }
 
@@ -235,8 +234,7 @@ final class FanOutScheduler {
       int row = group.getRow(position);
       if (!region.queue.containsRow(row)) {
         positions.clear(position);
-      } else if (!region.pause.isPaused()
-          && (region.queue.isDeferred(row) || !holdRow(region, row, nowMillis))) {
+      } else if (region.queue.isReady(row) && !region.pause.isPaused()) {
         positions.clear(position);
         region.queue.removeRow(row);
         serveRow(region, row, nowMillis);
@@ -244,12 +242,14 @@ final class FanOutScheduler {
     }
   }
 
+  private void updateHold(GatewayRegion region, long nowMillis) {
+    boolean isStop = Objects.requireNonNull(region.findCurrentBatch()).isStop;
+    region.queue.setMinLinkClass(isStop ? 0 : minLinkClass, nowMillis);
+  }
+
   /** Returns whether the row now waits for the end of a burst. */
-  boolean holdRow(GatewayRegion region, int row, long nowMillis) {
-    int linkClass = region.table.getLinkClass(row);
-    if (linkClass >= minLinkClass
-        || Objects.requireNonNull(region.findCurrentBatch()).isStop
-        || !region.queue.holdRow(row, linkClass, nowMillis)) {
+  boolean holdRow(GatewayRegion region, int row) {
+    if (!region.queue.holdRow(row, region.table.getLinkClass(row))) {
       return false;
     }
     region.table.markInGroup(row);

@@ -205,18 +205,18 @@ final class GatewayRegion {
     BitSet rows = batch.copyRows();
     rows.and(table.attachedRows);
     rows.andNot(idleRows);
-    var steadyRows = new BitSet(table.getRowCount());
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       table.markInGroup(row);
-      if (batch.getWatts(row, 0) == table.steadyWatts[row]
-          && batch.isHeld(row)
-          && batch.isConstant(row)) {
-        steadyRows.set(row);
-      }
     }
-    rows.andNot(steadyRows);
-    queue.replaceRows(rows, table::getLinkClass, nowMillis);
-    queue.deferRows(steadyRows);
+    queue.replaceRows(
+        rows,
+        row ->
+            batch.getWatts(row, 0) == table.steadyWatts[row]
+                    && batch.isHeld(row)
+                    && batch.isConstant(row)
+                ? FanOutQueue.DEFERRED
+                : table.getLinkClass(row),
+        nowMillis);
   }
 
   void finishCurrentBatch() {

@@ -237,7 +237,7 @@ final class SetpointSender {
     if (session.link.isSlow()
         || leastWindowMillis > clock.getRecentWindowMillis()
         || !(batch.isStop || inFlight.hasRoom(session, nowMillis))
-        || scheduler.holdRow(session.region, session.row, nowMillis)) {
+        || scheduler.holdRow(session.region, session.row)) {
       return false;
     }
     // A longer link is tried under any grant that leaves half of the window, as a fresh one does.

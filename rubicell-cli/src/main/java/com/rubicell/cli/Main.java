@@ -50,6 +50,7 @@ public final class Main {
           "export",
           "verify",
           "explain",
+          "payout",
           "audit",
           "journal",
           "archive",

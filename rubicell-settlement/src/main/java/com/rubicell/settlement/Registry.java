@@ -224,6 +224,11 @@ public final class Registry {
         sortBatteries());
   }
 
+  /** Returns the changes in journal order. */
+  public List<HouseholdChange> getHouseholdChanges() {
+    return Collections.unmodifiableList(householdChanges);
+  }
+
   /** Returns the household of each battery in {@code period}, or an empty string, by index. */
   public List<String> listHouseholdIds(long period) {
     var householdIds = new ArrayList<>(Collections.nCopies(batteryIds.size(), ""));

@@ -12,7 +12,11 @@ import picocli.CommandLine.Command;
     version = "rubicell-verifier 0.1.0",
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
-    subcommands = {VerifyBundlesCommand.class, ExplainBundleCommand.class})
+    subcommands = {
+      VerifyBundlesCommand.class,
+      ExplainBundleCommand.class,
+      DividePayoutCommand.class
+    })
 public final class VerifierCommand {
   private VerifierCommand() {}
 

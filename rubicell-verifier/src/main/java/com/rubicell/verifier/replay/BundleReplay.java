@@ -146,6 +146,15 @@ public final class BundleReplay {
             dispatch.closingInputs()));
   }
 
+  /** Returns the registry at the bundle's seal, which must be {@code seal}, without a replay. */
+  public Registry readSealedRegistry(Statement.SealReference seal) {
+    SealedRanges sealedRanges = source.readSeal(seal.number());
+    sealedRanges.checkEntryHash(seal.hash(), Statement.FILE_NAME);
+    RegistryEntries entries = readRegistry(sealedRanges);
+    entries.checkDigest(source.readCarriedInputs(sealedRanges.seal()).registryDigest());
+    return entries.getRegistry();
+  }
+
   /** Returns the net that the revision would have if {@code proposal} were approved. */
   public long previewNetPence(ReplayedBundle bundle, MeterCorrectionProposal proposal) {
     PeriodInputs inputs = bundle.inputs();

@@ -1,0 +1,33 @@
+# Dividing a month among households
+
+**Problem.** Nothing turned a statement into what each household is owed. The goal was a month of 180,000 households in under a minute on 8 cores, from verified bundles.
+
+## The weight
+
+| Option | Result |
+|---|---|
+| Each battery's delivery in each assessment window, against its share of the baseline | The fairest, but it needs the readings: 1,440 replays of about 7 s. |
+| The magnitude of a battery's attributed energy | Pays a stuck inverter for working against the instruction. |
+| **Attributed energy in the region's direction** | It is in `batteries.csv`, which the statement's signature covers. Exports and imports in one period cancel. |
+
+A level of 0 W earns money against a baseline, but no battery has attributed energy. The first draft left that pool unassigned. It now goes by the counted readings.
+
+## Rounding
+
+Exact fractions have 1,440 different denominators. A rate in pence for each joule was rejected: its rounding error times a region's 5 x 10^10 J is about 50 pence a period, always in the aggregator's favour.
+Each battery's share is truncated to 10^-9 pence instead. That moves at most 0.3 pence of a month of 180,000 batteries to the aggregator, and moved 1 penny at 1,800,000.
+
+A later run rounds the whole span again and subtracts what was paid. Dividing only a correction's difference would not do: a correction changes the weights too.
+
+## Speed
+
+`rubicell-verifier/payout-bundles DIR BATTERIES 1440` writes a month in which 330 regions deliver in every period. Its periods share one `batteries.csv` in the page cache, so a real month adds the reading of 11 GB
+at 180,000 batteries. These are wall times of `rubicell payout` on 4 CPUs of a machine with a load average of about 50.
+
+| Households | Time, s | CPU, s |
+|---|---|---|
+| 180,000 | 16.5, 17.5 | 59, 64 |
+| The same, with `--previous` and `--account` | 20.1 | 65 |
+| 1,800,000 | 112 | 415 |
+
+The rows ascend by id, as the registry's sorted ids do, so a merge finds each battery without a hash table. The registry is read once, from the newest bundle, because a household change cannot affect a closed period.

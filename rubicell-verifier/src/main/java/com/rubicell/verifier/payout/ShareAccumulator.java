@@ -1,0 +1,132 @@
+package com.rubicell.verifier.payout;
+
+import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.statement.Statement;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sums the households' shares of some periods, by docs/spec/payout.md. Not thread-safe. */
+final class ShareAccumulator {
+  /** Shares are in billionths of a penny. */
+  static final int SHARE_SCALE = 9;
+
+  static final long SHARES_PER_PENNY = 1_000_000_000;
+
+  final long[] shareByHousehold;
+  final List<Payout.AccountLine> accountLines = new ArrayList<>();
+  long netPence;
+
+  private final HouseholdIndex index;
+  private final long sharesPerNetPenny;
+  private final int tracedHousehold;
+  private final BatteryRows rows;
+  private final int[] householdByBattery;
+
+  /** The rows of one region in one period, and the shares that they divide. */
+  private static final class RegionPool {
+    long shares;
+    long attributedJoules;
+    long deliveredJoules;
+    long readingCount;
+
+    long getTotalWeight() {
+      return deliveredJoules > 0 ? deliveredJoules : readingCount;
+    }
+
+    long computeDeliveredJoules(long batteryJoules) {
+      return Math.max(0, Long.signum(attributedJoules) * batteryJoules);
+    }
+
+    /** Returns {@code shares x weight / total weight}, rounded towards zero. */
+    long computeShare(long weight) {
+      long total = getTotalWeight();
+      long remainder = shares % total;
+      long product = remainder * weight;
+      return shares / total * weight
+          + (Math.multiplyHigh(remainder, weight) == product >> (Long.SIZE - 1)
+              ? product / total
+              : BigInteger.valueOf(remainder)
+                  .multiply(BigInteger.valueOf(weight))
+                  .divide(BigInteger.valueOf(total))
+                  .longValueExact());
+    }
+  }
+
+  /** {@code tracedHousehold} gets {@link #accountLines}, unless it is negative. */
+  ShareAccumulator(HouseholdIndex index, int aggregatorShareBp, int tracedHousehold) {
+    this.index = index;
+    this.tracedHousehold = tracedHousehold;
+    sharesPerNetPenny =
+        SHARES_PER_PENNY / Payout.MAX_SHARE_BP * (Payout.MAX_SHARE_BP - aggregatorShareBp);
+    shareByHousehold = new long[index.getHouseholdIds().size()];
+    rows = new BatteryRows(index);
+    householdByBattery = new int[index.getBatteryCount()];
+  }
+
+  void addRevision(SignedRevision revision) {
+    Statement statement = revision.readStatement();
+    netPence = Math.addExact(netPence, statement.netPence());
+    List<Statement.Region> regions = statement.regions();
+    if (regions.stream().allMatch(region -> region.netPence() == 0)) {
+      return;
+    }
+    rows.parseRows(
+        revision.readFile(BatteryTotalsCsv.FILE_NAME, statement.batteriesCsvDigest()),
+        regions.stream().map(Statement.Region::regionId).toList());
+    RegionPool[] pools = regions.stream().map(this::createPool).toArray(RegionPool[]::new);
+    for (int row = 0; row < rows.rowCount; row++) {
+      RegionPool pool = pools[rows.regions[row]];
+      pool.deliveredJoules += pool.computeDeliveredJoules(rows.attributedJoules[row]);
+    }
+    for (RegionPool pool : pools) {
+      if (pool.getTotalWeight() == 0) {
+        addShare(HouseholdIndex.UNASSIGNED, pool.shares);
+      }
+    }
+    index.fillHouseholds(statement.period(), householdByBattery);
+    for (int row = 0; row < rows.rowCount; row++) {
+      RegionPool pool = pools[rows.regions[row]];
+      if (pool.shares != 0 && pool.getTotalWeight() > 0) {
+        addRow(statement, pool, row);
+      }
+    }
+  }
+
+  private RegionPool createPool(Statement.Region region) {
+    var pool = new RegionPool();
+    pool.shares = Math.multiplyExact(region.netPence(), sharesPerNetPenny);
+    pool.attributedJoules = region.energy().attributedJ();
+    pool.readingCount = region.readingsCounted();
+    return pool;
+  }
+
+  private void addRow(Statement statement, RegionPool pool, int row) {
+    long weight =
+        pool.deliveredJoules > 0
+            ? pool.computeDeliveredJoules(rows.attributedJoules[row])
+            : rows.readingCounts[row];
+    long share = weight == 0 ? 0 : pool.computeShare(weight);
+    int household = householdByBattery[rows.batteries[row]];
+    addShare(household, share);
+    if (household == tracedHousehold) {
+      Statement.Region region = statement.regions().get(rows.regions[row]);
+      accountLines.add(
+          new Payout.AccountLine(
+              statement.periodStart(),
+              statement.revision(),
+              index.getBatteryId(rows.batteries[row]),
+              region.regionId(),
+              region.netPence(),
+              pool.deliveredJoules > 0 ? "joules" : "readings",
+              weight,
+              pool.getTotalWeight(),
+              BigDecimal.valueOf(share, SHARE_SCALE)));
+    }
+  }
+
+  private void addShare(int household, long share) {
+    shareByHousehold[household] = Math.addExact(shareByHousehold[household], share);
+  }
+}

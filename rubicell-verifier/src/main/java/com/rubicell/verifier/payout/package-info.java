@@ -1,0 +1,2 @@
+/** Divides the revisions of a span among households. */
+package com.rubicell.verifier.payout;

@@ -14,6 +14,7 @@ A mistyped `hub_id` did the same to the true hub, as `after_hub_change`.
 | **A hub may report up to the end of the last time that it had the battery, and keeps any other reading** | Chosen. Importing the right `hub_id` repairs a late and a wrong import, with no new field. |
 
 **Fix.** Both refusals are deleted. Such a reading is treated like one of an unknown battery. An attached battery needs no check at all.
+The first fix also held the readings of a retired battery, whose hub can no longer change. A trial on a cluster found that, and they are now refused.
 `messages_not_enrolled` and an alert tell the administrator, who does not see the hub's `error`.
 
 **Cost.** A battery's new hub can report seconds from before it had the battery, unless they are already committed. It can already report any value for the present.

@@ -157,7 +157,16 @@ final class ReadingSubmitter implements UploadListener {
       return;
     }
     if (session == null && !enrolment.isReportableByHub(device.identity.name(), second)) {
-      holdUnenrolledReading(received, row);
+      // No import can give a retired battery to another hub.
+      if (enrolment.isRetired()) {
+        handleReadingRefused(
+            createMessageKey(getSource().id, packetId),
+            enrolment.batteryIndex(),
+            second,
+            ReadingRefusal.AFTER_RETIREMENT);
+      } else {
+        holdUnenrolledReading(received, row);
+      }
       return;
     }
     readings.addReading(

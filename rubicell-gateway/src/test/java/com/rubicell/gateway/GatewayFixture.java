@@ -115,8 +115,12 @@ final class GatewayFixture {
   }
 
   void appendEntry(DispatchEntry entry) {
+    runCommand(new DispatchRequest.Append(entry));
+  }
+
+  void runCommand(DispatchRequest.Command command) {
     Optional<DispatchReply.CommandResult> result =
-        awaitResult(callback -> client.sendCommand(new DispatchRequest.Append(entry), callback));
+        awaitResult(callback -> client.sendCommand(command, callback));
     assertFalse(result.orElseThrow() instanceof DispatchReply.Rejected, result::toString);
   }
 

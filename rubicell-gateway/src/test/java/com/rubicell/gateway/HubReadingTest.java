@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import java.time.Duration;
@@ -188,6 +189,20 @@ class HubReadingTest {
     hub.runSeconds(2);
     assertEquals(Collections.nCopies(resendCount, 0), hub.takeReasonCodes());
     assertEquals(resendCount - 1, gateway.getUploader().getStatistics().duplicateCount());
+  }
+
+  @Test
+  void refusesAForeignReadingOnceItsBatteryIsRetired() {
+    long departureSecond = moveBattery("h2");
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("b2")));
+    fixture.simulation.runFor(Duration.ofSeconds(fixture.settings.periodSeconds() + 1));
+    JsonClient hub = connectHub();
+
+    assertEquals(List.of(0x83), sendReading(hub, "b2", fixture.getSecond() - 1));
+    assertEquals(List.of(0x83), sendReading(hub, "b2", departureSecond + 1));
+    assertEquals(List.of(0), sendReading(hub, "b2", departureSecond));
   }
 
   @Test

@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot send setpoints"
           runbook: docs/monitoring.md#runbook
+      - alert: RubicellGatewaySaturated
+        expr: avg_over_time(rubicell_gateway_is_saturated[2m]) > 0.25
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has no spare CPU time, and takes no new connection"
+          runbook: docs/monitoring.md#runbook
       - alert: RubicellReadingsNotCommitted
         expr: rubicell_gateway_stalled_shards > 0 or (rubicell_gateway_readings_pending > 0 and rate(rubicell_gateway_readings_committed_total[2m]) == 0)
         for: 1m

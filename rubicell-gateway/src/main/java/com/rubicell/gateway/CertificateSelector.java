@@ -2,10 +2,12 @@ package com.rubicell.gateway;
 
 import com.rubicell.security.DeviceContexts;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslClientHelloHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -20,23 +22,38 @@ final class CertificateSelector extends SslClientHelloHandler<SslContext> {
   private static final Set<Integer> ECDSA_SUITES = Set.of(0x1301, 0x1302, 0x1303, 0xC02B, 0xC02C);
 
   private final DeviceContexts contexts;
+  private final HandshakeQueue queue;
   private final Consumer<SslContext> handshakeStarter;
 
-  /** {@code handshakeStarter} adds the handlers that then receive the ClientHello. */
-  CertificateSelector(DeviceContexts contexts, Consumer<SslContext> handshakeStarter) {
+  /**
+   * {@code handshakeStarter} adds the handlers that then receive the ClientHello, when {@code
+   * queue} starts the handshake.
+   */
+  CertificateSelector(
+      DeviceContexts contexts, HandshakeQueue queue, Consumer<SslContext> handshakeStarter) {
     super(MAX_CLIENT_HELLO_BYTES);
     this.contexts = contexts;
+    this.queue = queue;
     this.handshakeStarter = handshakeStarter;
   }
 
   @Override
   protected Future<SslContext> lookup(ChannelHandlerContext context, ByteBuf clientHello) {
-    return context
-        .executor()
-        .newSucceededFuture(
-            clientHello == null || offersEcdsa(clientHello.duplicate())
-                ? contexts.ecdsa()
-                : contexts.rsa());
+    SslContext selected =
+        clientHello == null || offersEcdsa(clientHello.duplicate())
+            ? contexts.ecdsa()
+            : contexts.rsa();
+    Promise<SslContext> result = context.executor().newPromise();
+    // The superclass keeps the ClientHello's buffer until the result completes.
+    ChannelFutureListener closeListener = _ -> result.cancel(false);
+    context.channel().closeFuture().addListener(closeListener);
+    queue.addHandshake(
+        context.channel(),
+        () -> {
+          context.channel().closeFuture().removeListener(closeListener);
+          result.trySuccess(selected);
+        });
+    return result;
   }
 
   /** The handshake reports a malformed ClientHello. */

@@ -91,7 +91,9 @@ public final class ConnectionShedder {
         (peer, request) -> {
           // A gateway without batteries would otherwise look healthy during a shard's outage.
           IntStream.range(0, request.shardCount()).forEach(gateway.uploader::trackShard);
-          if (outages.getMillisSinceTimeout() >= MIN_HEALTHY_MILLIS && canServe(windowMillis / 4)) {
+          if (outages.getMillisSinceTimeout() >= MIN_HEALTHY_MILLIS
+              && !gateway.isSaturated()
+              && canServe(windowMillis / 4)) {
             environment.send(
                 peer, new ConnectionOffer(maxConnectionCount - gateway.connectionCount.get()));
           }
@@ -109,11 +111,14 @@ public final class ConnectionShedder {
   }
 
   /**
-   * Returns false while the gateway starts, sheds its clients, or has had no grant for seconds. A
-   * refused TCP connection costs neither end a handshake.
+   * Returns false while the gateway starts, sheds its clients, is saturated, or has had no grant
+   * for seconds. A refused TCP connection costs neither end a handshake.
    */
   public boolean acceptsConnections() {
-    return gateway.hasStarted() && !isShedding && !lacksGrant(FAILURE_MILLIS);
+    return gateway.hasStarted()
+        && !isShedding
+        && !gateway.isSaturated()
+        && !lacksGrant(FAILURE_MILLIS);
   }
 
   private boolean lacksGrant(int durationMillis) {

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The gateway's end of one MQTT connection. */
-final class DeviceConnection extends MqttConnection {
+final class DeviceConnection extends MqttConnection implements OverloadController.Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceConnection.class);
   private static final TopicTable TOPICS = new TopicTable(Topic.NAMES);
   private static final int SUBSCRIBABLE_TOPICS =
@@ -85,6 +85,7 @@ final class DeviceConnection extends MqttConnection {
   private int subscribedTopics;
   private int maxCommandBytes;
   private boolean hasOutput;
+  private boolean isSuspended;
   private boolean isTimeScheduled;
   private boolean checksReasonCodes;
   private long inputMillis;
@@ -150,7 +151,7 @@ final class DeviceConnection extends MqttConnection {
   }
 
   void flushOutput() {
-    if (!hasOutput || isClosed()) {
+    if (!hasOutput || isSuspended || isClosed()) {
       return;
     }
     hasOutput = false;
@@ -304,6 +305,25 @@ final class DeviceConnection extends MqttConnection {
       terminate(Disconnect.SERVER_BUSY, "the dispatch journal did not answer an attach");
     } else if (nowMillis - timeSentMillis >= TIME_INTERVAL_MILLIS && isSubscriber()) {
       correctTime();
+    }
+  }
+
+  @Override
+  public void setSuspended(boolean isRequested) {
+    isSuspended = isRequested;
+    setInputSuspended(isSuspended);
+    if (hasOutput && !isSuspended) {
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public void receiveBytes(byte[] bytes, int length) {
+    gateway.delivery.beginInput();
+    try {
+      super.receiveBytes(bytes, length);
+    } finally {
+      gateway.delivery.endInput();
     }
   }
 

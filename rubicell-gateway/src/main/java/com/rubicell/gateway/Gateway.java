@@ -62,12 +62,14 @@ public final class Gateway {
   private final Environment environment;
   private final RevocationFollower revocationFollower;
   private final LeaderTracker leaderTracker;
+  private final OverloadController overload = new OverloadController();
   private final long originNanos;
   private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById =
       new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<DeviceConnection> sweepQueue = new ArrayDeque<>();
   private int nextConnectionId;
   private long tickMillis;
+  private long tickJournalTimeMillis;
   private long tickAppliedIndex;
   private boolean hasNewRevocation;
 
@@ -114,6 +116,7 @@ public final class Gateway {
     var connection = new DeviceConnection(this, stream, nextConnectionId++, certificate);
     connectionsById.put(connection.id, connection);
     sweepQueue.addLast(connection);
+    overload.addConnection(connection);
     return connection;
   }
 
@@ -131,6 +134,16 @@ public final class Gateway {
               Disconnect.SERVER_SHUTTING_DOWN, "the gateway is stopping its service; use another");
     }
     return !sweepQueue.isEmpty();
+  }
+
+  /** Returns whether the node thread has no spare time. Thread-safe. */
+  public boolean isSaturated() {
+    return overload.isSaturated();
+  }
+
+  /** Returns the number of connections that are not read, for lack of time. Thread-safe. */
+  public int getSuspendedCount() {
+    return overload.getSuspendedCount();
   }
 
   public LeaderTracker getLeaderTracker() {
@@ -158,11 +171,21 @@ public final class Gateway {
     return tickMillis;
   }
 
+  /** Returns the journal time of the last tick. */
+  long getTickJournalTimeMillis() {
+    return tickJournalTimeMillis;
+  }
+
   /**
    * Returns whether this process has had a grant and knows the revocations, as a CONNECT requires.
    */
   boolean hasStarted() {
     return delivery.isReady() && revocationFollower.hasLoaded();
+  }
+
+  /** Returns whether a handshake or an upload of backlog may start now. Thread-safe. */
+  boolean canStartRecovery() {
+    return recoveryGate.isOpen() && !isSaturated();
   }
 
   long getWallClockMillis() {
@@ -183,6 +206,7 @@ public final class Gateway {
 
   void removeConnection(DeviceConnection connection) {
     connectionsById.remove(connection.id);
+    overload.removeConnection(connection);
     connectionCount.decrementAndGet();
     credits.cancelCredit(connection);
   }
@@ -198,6 +222,7 @@ public final class Gateway {
 
   private void handleTick() {
     tickMillis = TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - originNanos);
+    tickJournalTimeMillis = delivery.getJournalTimeMillis();
     if (hasNewRevocation) {
       hasNewRevocation = false;
       sweepQueue.forEach(DeviceConnection::checkCertificate);
@@ -210,7 +235,8 @@ public final class Gateway {
       }
     }
     recoveryGate.updateState(classifyActivity(), tickMillis);
-    if (recoveryGate.isOpen()) {
+    overload.handleTick(ByteStream.getQueueLagMillis(), ByteStream.getVisitCount(), tickMillis);
+    if (canStartRecovery()) {
       credits.grantCredit(uploader, tickMillis);
     }
     writes.flushDeferred(tickMillis, delivery.getGrantAgeMillis());

@@ -23,8 +23,10 @@ import java.net.SocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -47,6 +49,7 @@ public final class MqttListener implements AutoCloseable {
   private final int maxConnectionCount;
   private final EventLoopGroup handshakeGroup;
   private final ServerBootstrap bootstrap = new ServerBootstrap();
+  private final Map<EventLoop, HandshakeQueue> queuesByLoop = new ConcurrentHashMap<>();
   private @Nullable ChannelFuture binding;
   private volatile @Nullable String lastHandshakeFailure;
   private long warningNanos;
@@ -80,10 +83,13 @@ public final class MqttListener implements AutoCloseable {
 
   /**
    * Closes or reopens the port without blocking, so that clients and TCP health checks fail at
-   * once. Each call on the node thread retries a binding that has failed.
+   * once. It also stays closed while too many handshakes wait. Each call on the node thread retries
+   * a binding that has failed.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // A later call sees whether the port has closed.
-  public void setListening(boolean isRequested) {
+  public void setListening(boolean acceptsConnections) {
+    boolean isRequested =
+        acceptsConnections && queuesByLoop.values().stream().noneMatch(HandshakeQueue::isFull);
     if (binding == null
         || !binding.isDone()
         || handshakeGroup.isShuttingDown()
@@ -140,12 +146,14 @@ public final class MqttListener implements AutoCloseable {
           countFailure(GatewayCounter.HANDSHAKES_FAILED);
         };
     channel.closeFuture().addListener(closeListener);
-    gateway.recoveryGate.addChannel(channel);
     channel
         .pipeline()
         .addLast(
             new CertificateSelector(
                 tlsContext.get().get(),
+                queuesByLoop.computeIfAbsent(
+                    channel.eventLoop(),
+                    loop -> new HandshakeQueue(loop, gateway::canStartRecovery)),
                 context -> {
                   if (channel.closeFuture().isDone()) {
                     return;

@@ -418,7 +418,7 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   private long computeDelayMillis(long token, DeviceConnection connection) {
-    long nowMillis = gateway.delivery.getJournalTimeMillis();
+    long nowMillis = gateway.getTickJournalTimeMillis();
     long elapsedSeconds = (nowMillis / 1000 - (token >>> SECOND_SHIFT)) & SECOND_MASK;
     long ageMillis = Math.max(0, (elapsedSeconds - 1) * 1000 + nowMillis % 1000);
     return MIN_ACKNOWLEDGEMENT_AGE_MILLIS

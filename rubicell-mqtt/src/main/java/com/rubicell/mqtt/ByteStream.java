@@ -10,6 +10,16 @@ public interface ByteStream {
     return StreamPoller.getCurrentLagNanos() / 1_000_000;
   }
 
+  /** As {@link #getInputLagMillis}, but it falls to 0 while no input arrives. */
+  static long getQueueLagMillis() {
+    return StreamPoller.getQueueLagNanos() / 1_000_000;
+  }
+
+  /** Returns how often the calling event loop has attended to a ready socket. */
+  static long getVisitCount() {
+    return StreamPoller.getVisitCount();
+  }
+
   /** Receives a stream's input. */
   interface Receiver {
     /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
@@ -35,6 +45,12 @@ public interface ByteStream {
    * Linux reverts this after any input that gets no answer.
    */
   default void delayAcknowledgements() {}
+
+  /**
+   * Stops or resumes reading, where {@link #getInputLagMillis} is measured. That lag leaves a
+   * suspended stream out.
+   */
+  default void setInputSuspended(boolean isSuspended) {}
 
   /** Returns the bytes that the socket has not taken yet. */
   long getUnsentByteCount();

@@ -3,6 +3,7 @@ package com.rubicell.mqtt;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
@@ -24,6 +25,7 @@ final class EpollStream implements ByteStream {
   private static final int TLS_RECORD_BYTES = 16 * 1024;
   private static final int MAX_TRANSFER_BYTES = 64 * 1024;
   private static final int BUFFER_BYTES = MAX_TRANSFER_BYTES + 2 * TLS_RECORD_BYTES;
+  private static final int EPOLLHUP = 0x10;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_QUICKACK = 12;
   private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
@@ -44,6 +46,7 @@ final class EpollStream implements ByteStream {
   private final Buffers buffers = BUFFERS.get();
   private @Nullable Receiver receiver;
   private @Nullable ByteBuf unsent;
+  private boolean isSuspended;
   private boolean isClosed;
 
   /**
@@ -98,6 +101,19 @@ final class EpollStream implements ByteStream {
   }
 
   @Override
+  public void setInputSuspended(boolean isRequested) {
+    if (!isClosed && isSuspended != isRequested) {
+      isSuspended = isRequested;
+      poller.addSuspendedCount(isSuspended ? 1 : -1);
+      try {
+        updateInterest();
+      } catch (IOException e) {
+        releaseSocket();
+      }
+    }
+  }
+
+  @Override
   public long getUnsentByteCount() {
     return unsent == null ? 0 : unsent.readableBytes();
   }
@@ -115,21 +131,25 @@ final class EpollStream implements ByteStream {
     releaseSocket();
   }
 
-  void handleEvent(boolean isWritable) {
+  /** Returns whether the socket may have more input. */
+  boolean handleEvent(int eventMask) {
+    if (isSuspended && (eventMask & (Native.EPOLLERR | EPOLLHUP)) == 0) {
+      return false; // The event precedes the suspension.
+    }
     try {
-      if (unsent != null && isWritable) {
+      if (unsent != null && (eventMask & Native.EPOLLOUT) != 0) {
         writeUnsent(unsent);
       }
-      if (!isClosed) {
-        readSocket();
-      }
+      return !isClosed && readSocket();
     } catch (IOException | RuntimeException | Error e) {
       Objects.requireNonNull(receiver).handleFailure(e);
+      return false;
     }
   }
 
-  private void readSocket() throws IOException {
+  private boolean readSocket() throws IOException {
     int length = socket.recvAddress(buffers.wireAddress, 0, MAX_TRANSFER_BYTES);
+    boolean isFull = length == MAX_TRANSFER_BYTES;
     boolean hasEnded = length < 0;
     if (tls != null && length > 0) {
       length =
@@ -143,6 +163,7 @@ final class EpollStream implements ByteStream {
     if (hasEnded) {
       releaseSocket();
     }
+    return isFull;
   }
 
   private void writeWireBuffer(int length) throws IOException {
@@ -150,7 +171,7 @@ final class EpollStream implements ByteStream {
     if (sentCount < length) {
       if (unsent == null) {
         unsent = ByteBufAllocator.DEFAULT.directBuffer();
-        poller.setWriteInterest(socket.intValue(), true);
+        updateInterest();
       }
       unsent.writeBytes(buffers.wire.slice(sentCount, length - sentCount));
     }
@@ -162,8 +183,15 @@ final class EpollStream implements ByteStream {
     if (!pending.isReadable()) {
       pending.release();
       unsent = null;
-      poller.setWriteInterest(socket.intValue(), false);
+      updateInterest();
     }
+  }
+
+  /** A suspended stream still has events after a reset, and is then read to its end. */
+  private void updateInterest() throws IOException {
+    poller.setInterest(
+        socket.intValue(),
+        isSuspended ? 0 : Native.EPOLLIN | (unsent == null ? 0 : Native.EPOLLOUT));
   }
 
   private void releaseSocket() {
@@ -171,6 +199,7 @@ final class EpollStream implements ByteStream {
       return;
     }
     isClosed = true;
+    poller.addSuspendedCount(isSuspended ? -1 : 0);
     if (tls != null) {
       tls.releaseEngine();
     }

@@ -136,6 +136,11 @@ public abstract class MqttConnection implements ByteStream.Receiver {
     stream.delayAcknowledgements();
   }
 
+  /** See {@link ByteStream#setInputSuspended}. */
+  protected final void setInputSuspended(boolean isSuspended) {
+    stream.setInputSuspended(isSuspended);
+  }
+
   protected final long getUnsentByteCount() {
     return stream.getUnsentByteCount();
   }

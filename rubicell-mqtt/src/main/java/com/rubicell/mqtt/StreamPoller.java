@@ -1,7 +1,7 @@
 package com.rubicell.mqtt;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
@@ -45,6 +45,18 @@ final class StreamPoller implements EpollIoHandle {
 
   private static final long YIELD_INTERVAL_NANOS = 1_000_000;
 
+  /**
+   * From this lag on, a socket is read until it is empty. With one read in each pass, the input of
+   * large hubs would pile up while the passes stayed short.
+   */
+  private static final long MIN_DRAINING_LAG_NANOS = 50_000_000;
+
+  /** Covers four seconds of the largest hub's reports. */
+  private static final int MAX_EVENT_READ_COUNT = 64;
+
+  /** A loop that is this far behind needs its whole share of the CPU. */
+  private static final long MAX_YIELDING_LAG_NANOS = 500_000_000;
+
   /** This many writes between two polls are a full slice, so more are likely to follow. */
   private static final int MIN_BUSY_WRITE_COUNT = 24;
 
@@ -66,11 +78,14 @@ final class StreamPoller implements EpollIoHandle {
   private long lastPollNanos = System.nanoTime();
   private int eventCount;
   private int nextEventIndex;
+  private int eventReadCount;
+  private long visitCount;
   private int writeCount;
   private long nextYieldNanos = lastPollNanos;
   private boolean isPolling;
 
   private int streamCount;
+  private int suspendedCount;
 
   /** Every stream that had input at this time has since been read. */
   private long drainedNanos = lastPollNanos;
@@ -101,6 +116,19 @@ final class StreamPoller implements EpollIoHandle {
     return poller == null ? 0 : poller.lastPollNanos - poller.drainedNanos;
   }
 
+  /** Returns the current lag less the time since the last poll. */
+  static long getQueueLagNanos() {
+    StreamPoller poller = POLLERS.getIfExists();
+    return poller == null
+        ? 0
+        : Math.max(0, getCurrentLagNanos() - (System.nanoTime() - poller.lastPollNanos));
+  }
+
+  static long getVisitCount() {
+    StreamPoller poller = POLLERS.getIfExists();
+    return poller == null ? 0 : poller.visitCount;
+  }
+
   void addStream(int descriptor, EpollStream stream) throws IOException {
     if (!epoll.isOpen()) {
       throw new ClosedChannelException();
@@ -113,9 +141,12 @@ final class StreamPoller implements EpollIoHandle {
     streamCount++;
   }
 
-  void setWriteInterest(int descriptor, boolean isEnabled) throws IOException {
-    Native.epollCtlMod(
-        epoll.intValue(), descriptor, Native.EPOLLIN | (isEnabled ? Native.EPOLLOUT : 0));
+  void setInterest(int descriptor, int eventMask) throws IOException {
+    Native.epollCtlMod(epoll.intValue(), descriptor, eventMask);
+  }
+
+  void addSuspendedCount(int change) {
+    suspendedCount += change;
   }
 
   /** Does nothing if {@code descriptor} was not added. */
@@ -196,11 +227,16 @@ final class StreamPoller implements EpollIoHandle {
     for (boolean hasTime = true;
         hasTime && nextEventIndex < eventCount;
         hasTime = System.nanoTime() - startNanos < MAX_TURN_NANOS) {
-      long offset = (long) nextEventIndex++ * EVENT_BYTES;
+      long offset = (long) nextEventIndex * EVENT_BYTES;
       // The stream may have been closed or replaced since the event, and a read never blocks.
       EpollStream stream = streamsByDescriptor[events.get(JAVA_INT, offset + DESCRIPTOR_OFFSET)];
-      if (stream != null) {
-        stream.handleEvent((events.get(JAVA_INT, offset) & Native.EPOLLOUT) != 0);
+      boolean hasMoreInput = stream != null && stream.handleEvent(events.get(JAVA_INT, offset));
+      if (!hasMoreInput
+          || startNanos - drainedNanos < MIN_DRAINING_LAG_NANOS
+          || ++eventReadCount == MAX_EVENT_READ_COUNT) {
+        nextEventIndex++;
+        eventReadCount = 0;
+        visitCount++;
       }
     }
     return nextEventIndex - firstIndex;
@@ -215,7 +251,7 @@ final class StreamPoller implements EpollIoHandle {
   private void yieldIfBusy(boolean hasInput, long nowNanos) {
     if (!hasInput && writeCount < MIN_BUSY_WRITE_COUNT) {
       nextYieldNanos = nowNanos + POLL_INTERVAL_NANOS / 2 + YIELD_INTERVAL_NANOS;
-    } else if (nowNanos - nextYieldNanos > 0) {
+    } else if (nowNanos - nextYieldNanos > 0 && nowNanos - drainedNanos < MAX_YIELDING_LAG_NANOS) {
       Thread.yield();
       nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;
     }
@@ -228,7 +264,7 @@ final class StreamPoller implements EpollIoHandle {
       passStartNanos = batchStartNanos;
     }
     passEventCount += eventCount;
-    if (passEventCount >= streamCount || !isFull) {
+    if (passEventCount >= streamCount - suspendedCount || !isFull) {
       drainedNanos = passStartNanos;
       passEventCount = 0;
     }
@@ -237,18 +273,24 @@ final class StreamPoller implements EpollIoHandle {
   private int readEvents() {
     try {
       return Math.max(
-          0, (int) EPOLL_WAIT.invokeExact(epoll.intValue(), events, MAX_BATCH_EVENT_COUNT, 0));
+          0,
+          (int)
+              EPOLL_WAIT.invokeExact(epoll.intValue(), events.address(), MAX_BATCH_EVENT_COUNT, 0));
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call epoll_wait on " + epoll, e);
     }
   }
 
-  /** Netty's own binding needs an event array that only its package can create. */
+  /**
+   * Netty's own binding needs an event array that only its package can create. The call never
+   * blocks, so it needs no thread state transition.
+   */
   @SuppressWarnings("restricted")
   private static MethodHandle linkEpollWait() {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow("epoll_wait"),
-        FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT));
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT),
+        Linker.Option.critical(false));
   }
 }

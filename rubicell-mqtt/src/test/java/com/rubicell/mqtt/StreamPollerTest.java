@@ -1,5 +1,6 @@
 package com.rubicell.mqtt;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,48 @@ class StreamPollerTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
+  void leavesTheInputOfASuspendedStreamInItsSocket() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    var streams = new LinkedBlockingQueue<ByteStream>();
+    try (var suspendedSocket = new Socket();
+        var otherSocket = new Socket()) {
+      Channel server =
+          NettyTransport.listen(
+              new ServerBootstrap().group(group),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              channel -> {
+                var _ =
+                    StreamHandoff.startHandoff(
+                        channel,
+                        null,
+                        loop,
+                        stream -> {
+                          streams.add(stream);
+                          return new CountingReceiver();
+                        });
+              });
+      suspendedSocket.connect(server.localAddress());
+      ByteStream stream = streams.take();
+      otherSocket.connect(server.localAddress());
+      loop.submit(() -> stream.setInputSuspended(true)).sync();
+
+      suspendedSocket.getOutputStream().write(1);
+      otherSocket.getOutputStream().write(1);
+      unreadCountAtTask.get(20, TimeUnit.SECONDS);
+      assertEquals(
+          SOCKET_COUNT - 1,
+          loop.schedule(unreadSockets::getCount, STALL_MILLIS, TimeUnit.MILLISECONDS).get());
+
+      loop.submit(() -> stream.setInputSuspended(false)).sync();
+      assertEquals(
+          SOCKET_COUNT - 2,
+          loop.schedule(unreadSockets::getCount, STALL_MILLIS, TimeUnit.MILLISECONDS).get());
+    } finally {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
   }

@@ -9,6 +9,7 @@ import com.rubicell.gateway.MqttListener;
 import com.rubicell.gateway.delivery.DeliveryStatistics;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadStatistics;
+import com.rubicell.mqtt.ByteStream;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
@@ -117,6 +118,8 @@ final class GatewayNode {
   private void registerValues(MqttListener listener) {
     registerGauge("connections", listener::getConnectionCount);
     registerGauge("has_grant", () -> hasGrant ? 1 : 0);
+    registerGauge("connections_suspended", gateway::getSuspendedCount);
+    registerGauge("is_saturated", () -> gateway.isSaturated() ? 1 : 0);
     registerGauge("readings_pending", () -> uploadStatistics.pendingCount());
     registerGauge("stalled_shards", () -> uploadStatistics.stalledShardCount());
     registerCounter("readings_committed", () -> uploadStatistics.committedCount());
@@ -162,6 +165,7 @@ final class GatewayNode {
         gateway.getBatteryClocks().listSkewedBatteries().stream()
             .map(GatewayNode::describeSkew)
             .toList());
+    details.put("input_lag_ms", ByteStream.getQueueLagMillis());
     details.put("shedding", shedder.isShedding());
     return new NodeStatus(hasGrant && listener.isListening(), details);
   }

@@ -1,5 +1,6 @@
 package com.rubicell.transport;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -23,6 +24,8 @@ public final class BootClock {
    */
   private static final long MAX_SAMPLE_AGE_NANOS = 100_000;
 
+  private static final ThreadLocal<MemorySegment> TIMESPECS =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(ValueLayout.JAVA_LONG, 2));
   private static final AtomicLong SUSPENDED_NANOS = new AtomicLong();
   private static volatile long sampleNanos = System.nanoTime() - MAX_SAMPLE_AGE_NANOS;
 
@@ -43,26 +46,27 @@ public final class BootClock {
     if (CLOCK_GETTIME == null) {
       return System.nanoTime();
     }
-    long[] timespec = new long[2];
+    MemorySegment timespec = TIMESPECS.get();
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, timespec.address());
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call clock_gettime", e);
     }
     if (result != 0) {
       throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + result);
     }
-    return timespec[0] * 1_000_000_000 + timespec[1];
+    return timespec.get(ValueLayout.JAVA_LONG, 0) * 1_000_000_000
+        + timespec.get(ValueLayout.JAVA_LONG, Long.BYTES);
   }
 
-  /** A critical call has no thread state transition, and can write to an array on the heap. */
+  /** A critical call has no thread state transition, and a plain address needs no scope check. */
   @SuppressWarnings("restricted")
   private static MethodHandle linkClockGettime() {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow("clock_gettime"),
-        FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
-        Linker.Option.critical(true));
+        FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG),
+        Linker.Option.critical(false));
   }
 }

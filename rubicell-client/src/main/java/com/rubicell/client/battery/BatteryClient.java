@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,9 @@ public final class BatteryClient {
 
   /** Bounds the handshakes that stalling gateways can cause. */
   private static final int MIN_FAILOVER_INTERVAL_SECONDS = 30;
+
+  /** As the backoff after a refused connection. */
+  private static final int REFUSED_FAILOVER_INTERVAL_SECONDS = 1 << MAX_REFUSAL_FAILURE_COUNT;
 
   /** Covers the previous gateway's last PUBACK, and the new one's report of the batteries. */
   private static final int MOVE_OVERLAP_SECONDS = 5;
@@ -420,18 +424,14 @@ public final class BatteryClient {
       return;
     }
     isConnecting = true;
-    ConnectionAttempt attempt = startAttempt(selector.getCurrent());
-    Future<GatewayConnection> result = attempt.getResult();
-    if (options.usesFastFailover() && !result.isDone()) {
-      Future<?> timer =
-          eventLoop.schedule(
-              () ->
-                  attempt.addHandshake(
-                      selector.listAlternatives().stream().filter(_ -> isEnabled).iterator()),
-              getStallMillis(),
-              TimeUnit.MILLISECONDS);
-      result.addListener(_ -> timer.cancel(false));
+    ConnectionAttempt attempt = startAttempt(List.of(selector.getCurrent()).iterator());
+    if (options.usesFastFailover()) {
+      // The other sites have refused, but may accept long before the lost one answers.
+      attempt.addHandshakeIfStalled(
+          this::streamAlternatives,
+          selector.isAtLostSite() ? MIN_BACKOFF_MILLIS : getStallMillis());
     }
+    Future<GatewayConnection> result = attempt.getResult();
     result.addListener(_ -> finishConnection(result));
   }
 
@@ -511,28 +511,27 @@ public final class BatteryClient {
     if (isPrimary(source) && !isFailingOver && failoverDelaySeconds == 0) {
       isFailingOver = true;
       failoverDelaySeconds = MIN_FAILOVER_INTERVAL_SECONDS;
-      openAlternative(selector.listAlternatives().iterator(), reason);
+      Iterator<InetSocketAddress> alternatives = streamAlternatives().iterator();
+      if (alternatives.hasNext()) {
+        ConnectionAttempt attempt = startAttempt(alternatives);
+        attempt.addHandshakeIfStalled(this::streamAlternatives, getStallMillis());
+        handleResult(attempt, opened -> finishFailover(opened, reason));
+      } else {
+        finishFailover(Optional.empty(), reason);
+      }
     }
   }
 
-  private void openAlternative(Iterator<InetSocketAddress> alternatives, String reason) {
-    if (!isEnabled || !alternatives.hasNext()) {
-      finishFailover(Optional.empty(), reason);
-      return;
-    }
-    openSecondConnection(
-        alternatives.next(),
-        opened -> {
-          if (opened.isPresent()) {
-            finishFailover(opened, reason);
-          } else {
-            openAlternative(alternatives, reason);
-          }
-        });
+  /** The stream ends early once the client is disconnected. */
+  private Stream<InetSocketAddress> streamAlternatives() {
+    return selector.listAlternatives().stream().filter(_ -> isEnabled);
   }
 
   private void finishFailover(Optional<GatewayConnection> opened, String reason) {
     isFailingOver = false;
+    if (opened.isEmpty()) {
+      failoverDelaySeconds = Math.min(failoverDelaySeconds, REFUSED_FAILOVER_INTERVAL_SECONDS);
+    }
     GatewayConnection previous = connection;
     if (isEnabled && opened.isPresent() && (previous == null || previous.needsFailover())) {
       reportFailure(reason);
@@ -554,20 +553,25 @@ public final class BatteryClient {
     }
   }
 
-  private ConnectionAttempt startAttempt(InetSocketAddress gateway) {
+  private ConnectionAttempt startAttempt(Iterator<InetSocketAddress> addresses) {
     var attempt =
         new ConnectionAttempt(
             eventLoop,
             options.connector(),
             (stream, address) ->
                 new GatewayConnection(stream, address, this, options, devices, ids, store));
-    attempt.addHandshake(List.of(gateway).iterator());
+    attempt.addHandshake(addresses);
     return attempt;
   }
 
   private void openSecondConnection(
       InetSocketAddress address, Consumer<Optional<GatewayConnection>> callback) {
-    Future<GatewayConnection> result = startAttempt(address).getResult();
+    handleResult(startAttempt(List.of(address).iterator()), callback);
+  }
+
+  private static void handleResult(
+      ConnectionAttempt attempt, Consumer<Optional<GatewayConnection>> callback) {
+    Future<GatewayConnection> result = attempt.getResult();
     result.addListener(
         _ ->
             callback.accept(Optional.ofNullable(result.getNow()).filter(each -> !each.isClosed())));

@@ -4,24 +4,33 @@ import com.rubicell.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Opens one connection from concurrent handshakes. The first to complete is the result, and the
  * others are cancelled. It fails once all have failed.
  */
 final class ConnectionAttempt {
+  /** The mean backoff after a refused connection. */
+  private static final int REFUSAL_RETRY_MILLIS = 2000;
+
   private final EventLoop eventLoop;
   private final GatewayConnector connector;
   private final BiFunction<ByteStream, InetSocketAddress, GatewayConnection> connectionFactory;
   private final Promise<GatewayConnection> result;
-  private final List<Future<?>> handshakes = new ArrayList<>(2);
+  private final Map<InetSocketAddress, Future<?>> handshakes = new LinkedHashMap<>();
+  private Supplier<Stream<InetSocketAddress>> alternatives = Stream::empty;
 
   ConnectionAttempt(
       EventLoop eventLoop,
@@ -35,6 +44,24 @@ final class ConnectionAttempt {
 
   Future<GatewayConnection> getResult() {
     return result;
+  }
+
+  /**
+   * Adds a handshake with one of {@code gateways} if there is no result after {@code delayMillis},
+   * and again a few seconds after all of them have refused.
+   */
+  void addHandshakeIfStalled(Supplier<Stream<InetSocketAddress>> gateways, long delayMillis) {
+    alternatives = gateways;
+    if (!result.isDone()) {
+      Future<?> timer =
+          eventLoop.schedule(
+              () ->
+                  addHandshake(
+                      gateways.get().filter(each -> !handshakes.containsKey(each)).iterator()),
+              delayMillis,
+              TimeUnit.MILLISECONDS);
+      result.addListener(_ -> timer.cancel(false));
+    }
   }
 
   /** Adds a handshake with the first of {@code gateways}, and with the next whenever that fails. */
@@ -57,26 +84,28 @@ final class ConnectionAttempt {
               }
               return created;
             });
-    handshakes.add(handshake);
+    handshakes.put(gateway, handshake);
     handshake.addListener(
         _ -> {
-          handshakes.remove(handshake);
+          handshakes.remove(gateway);
           GatewayConnection connection = opened.get();
           if (handshake.isSuccess()
               && connection != null
               && !connection.isClosed()
               && result.trySuccess(connection)) {
-            List.copyOf(handshakes).forEach(other -> other.cancel(false));
+            List.copyOf(handshakes.values()).forEach(other -> other.cancel(false));
             return;
           }
           if (connection != null) {
             connection.closeConnection();
           }
-          if (handshakes.isEmpty()) {
+          if (handshakes.isEmpty() && !gateways.hasNext()) {
             result.tryFailure(
                 handshake.isSuccess() ? new ClosedChannelException() : handshake.cause());
-          } else {
+          } else if (gateways.hasNext()) {
             addHandshake(gateways);
+          } else if (handshake.cause() instanceof ConnectException) {
+            addHandshakeIfStalled(alternatives, REFUSAL_RETRY_MILLIS);
           }
         });
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses a client's gateway so that a fleet spreads evenly again after a failure or a change. */
 final class GatewaySelector {
@@ -23,6 +24,9 @@ final class GatewaySelector {
   private InetSocketAddress preferred;
   private InetSocketAddress current;
   private int returnDelaySeconds;
+
+  /** The host name of the first gateway that failed since the last connection. */
+  private @Nullable String lostSite;
 
   GatewaySelector(List<InetSocketAddress> gateways, int preferredIndex, RandomGenerator random) {
     this.random = random;
@@ -80,6 +84,7 @@ final class GatewaySelector {
 
   void selectGateway(InetSocketAddress address) {
     current = address;
+    lostSite = null;
     untriedGateways = List.of();
   }
 
@@ -91,9 +96,18 @@ final class GatewaySelector {
    *     failed
    */
   void selectOther(boolean prefersOtherSite) {
+    if (lostSite == null) {
+      lostSite = current.getHostString();
+    }
     List<InetSocketAddress> others = removeCurrent(untriedGateways);
     untriedGateways = others.isEmpty() ? removeCurrent(gateways) : others;
     current = findCandidate(untriedGateways, prefersOtherSite).orElse(current);
+  }
+
+  /** Returns whether the rotation has come back to the site that failed first, of several. */
+  boolean isAtLostSite() {
+    return current.getHostString().equals(lostSite)
+        && gateways.stream().anyMatch(each -> !each.getHostString().equals(lostSite));
   }
 
   /**
@@ -137,6 +151,7 @@ final class GatewaySelector {
   /** Counts one connected second, and returns whether to try the preferred gateway now. */
   boolean advanceReturnTimer() {
     untriedGateways = List.of();
+    lostSite = null;
     if (current.equals(preferred) || --returnDelaySeconds > 0) {
       return false;
     }

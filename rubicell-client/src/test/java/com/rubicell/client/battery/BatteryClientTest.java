@@ -159,8 +159,11 @@ class BatteryClientTest {
   void keepsASlowHandshakeWhenOtherGatewaysRefuse() {
     Promise<Boolean> slow = startStalledHandshake();
     refusesConnections = true;
-    runSeconds(17);
-    assertEquals(3, attempts.size());
+    runSeconds(11);
+    int attemptCount = attempts.size();
+    runSeconds(6);
+    assertEquals(attemptCount + 3, attempts.size());
+    assertEquals(Set.of(GATEWAYS.getFirst()), Set.copyOf(attempts.subList(2, attempts.size())));
 
     slow.setSuccess(true);
     loop.runPendingTasks();
@@ -474,6 +477,55 @@ class BatteryClientTest {
     sendCommand(FAILOVER);
 
     assertTrue(second.isClosed);
+  }
+
+  @Test
+  void repeatsARefusedFailoverWithinSeconds() {
+    answersPings = true;
+    RecordingStream first = stream;
+    refusesConnections = true;
+    sendCommand(FAILOVER);
+    runSeconds(5);
+    refusesConnections = false;
+    sendCommand(FAILOVER);
+
+    assertTrue(first.isClosed);
+  }
+
+  @Test
+  void triesAThirdSiteWhileTheHandshakeOfAFailoverStalls() {
+    var third = InetSocketAddress.createUnresolved("third", 1);
+    client.setGateways(List.of(GATEWAYS.get(0), GATEWAYS.get(1), third));
+    Promise<Boolean> stalled = loop.eventLoop().newPromise();
+    handshake = stalled;
+    sendCommand(FAILOVER);
+    handshake = loop.eventLoop().newSucceededFuture(true);
+
+    runSeconds(10);
+
+    assertEquals(Set.of(GATEWAYS.get(0), GATEWAYS.get(1), third), Set.copyOf(attempts));
+    assertTrue(stalled.isCancelled());
+  }
+
+  @Test
+  void retriesARefusingSiteWhileAHandshakeStallsAtTheLostOne() {
+    refusesConnections = true;
+    stream.close();
+    runUntilAttemptCount(2);
+    refusesConnections = false;
+    Promise<Boolean> stalled = loop.eventLoop().newPromise();
+    handshake = stalled;
+    runUntilAttemptCount(3);
+    assertEquals(GATEWAYS.getFirst(), attempts.getLast());
+    refusesConnections = true;
+    runSeconds(2);
+
+    refusesConnections = false;
+    handshake = loop.eventLoop().newSucceededFuture(true);
+    runSeconds(3);
+
+    assertEquals(GATEWAYS.getLast(), attempts.getLast());
+    assertTrue(stalled.isCancelled());
   }
 
   @Test

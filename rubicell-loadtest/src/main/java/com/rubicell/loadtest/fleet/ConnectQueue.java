@@ -1,15 +1,16 @@
 package com.rubicell.loadtest.fleet;
 
+import com.rubicell.client.battery.GatewayConnector;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Bounds the connection attempts in progress on one event loop. The simulator computes every
- * battery's side of the handshake on a few threads, so thousands of simultaneous attempts would
- * time out in the simulator itself.
+ * Bounds the attempts in progress on one event loop while a run's fleet first connects, which no
+ * real fleet does at once. Reconnections are not delayed.
  */
 final class ConnectQueue {
   private static final int MAX_ATTEMPT_COUNT = 512;
@@ -22,7 +23,17 @@ final class ConnectQueue {
     this.eventLoop = eventLoop;
   }
 
-  Future<?> enqueueAttempt(Supplier<Future<?>> attempt) {
+  /** Returns one client's connector, whose attempts wait in this queue until one has succeeded. */
+  GatewayConnector paceFirstConnection(GatewayConnector connector) {
+    var hasConnected = new AtomicBoolean();
+    return (gateway, loop, receiverFactory) ->
+        hasConnected.get()
+            ? connector.openStream(gateway, loop, receiverFactory)
+            : enqueueAttempt(() -> connector.openStream(gateway, loop, receiverFactory))
+                .addListener(result -> hasConnected.compareAndSet(false, result.isSuccess()));
+  }
+
+  private Future<?> enqueueAttempt(Supplier<Future<?>> attempt) {
     Promise<Boolean> result = eventLoop.newPromise();
     waitingAttempts.addLast(
         () -> {

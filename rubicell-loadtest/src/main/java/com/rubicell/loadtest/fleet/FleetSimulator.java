@@ -169,19 +169,17 @@ public final class FleetSimulator implements AutoCloseable {
     int roundTripMillis = options.conditions().hasLinkDelay() ? first.linkRoundTripMillis() : 0;
     GatewayConnector delayed =
         (gateway, eventLoop, receiverFactory) ->
-            thread.connectQueue.enqueueAttempt(
-                () ->
-                    direct.openStream(
-                        options.gateways().get(siteAddresses.indexOf(gateway)).address(),
-                        eventLoop,
-                        addLinkDelay(receiverFactory, thread, roundTripMillis)));
+            direct.openStream(
+                options.gateways().get(siteAddresses.indexOf(gateway)).address(),
+                eventLoop,
+                addLinkDelay(receiverFactory, thread, roundTripMillis));
     var clientOptions =
         new BatteryClientOptions(
             identity,
             siteAddresses,
             connections.size() % gatewayCount,
             PayloadFormat.BINARY,
-            delayed,
+            thread.connectQueue.paceFirstConnection(delayed),
             options.conditions().firmware() == Firmware.CURRENT);
     return new SimulatedConnection(thread, clientOptions, rows, firstRow, this::logFailure);
   }

@@ -1,0 +1,61 @@
+# Admission and shedding
+
+## Problem
+
+A gateway with half of the CPU time that it needed lost its whole fleet, and a saturated one spent its handshakes on clients that had left.
+It should keep the connections that it can carry, and admit new ones only with spare time.
+
+## Method
+
+One gateway served 10,000 to 18,000 TLS connections under 2,000 instructions a minute. A script measured the process's CPU time for 12 s, and then
+allowed it a share of that for 27 s, by SIGSTOP and SIGCONT in periods of 50 ms. The machine was shared and often had twice as many runnable threads
+as CPUs, so two equal gateways once needed 0.43 and 0.68 cores. Each figure is one run, and shows a cause more than a value.
+
+## Why everything was lost
+
+The loop reads ready sockets in rotation. With half of its time, 16,000 clients all waited equally long, so they all reached their timeout of 6 s
+together: 950 were left after 27 s. With 0.9 nothing was lost, because a late read takes several reports for one system call.
+
+## Options
+
+| Option | Connections served at the end, with half of the CPU time |
+|---|---|
+| None | 6% of 16,000 |
+| Disconnect a share that follows the lag, in each second with a lag over 0.5 s | 6% of 24,000 on two gateways, with a cruder throttle |
+| Disconnect down to the measured rate of reads, a quarter at a time | 2% of 16,000 |
+| Suspend down to 1.5 s of reads, measured for 1 s | 39% of 18,000. But with 0.9 of the CPU time, only 58% |
+| **Suspend down to 2.5 s of reads, measured since the loop became busy** (chosen) | 24% of 18,000, and all of them with 0.9 |
+
+- **Disconnecting feeds the overload.** It costs two writes, a close and the release of the TLS state, as much as seconds of service. It also runs
+  cold code, so the compiler took half of the process's time. The lag grew by a second in each second until almost no connection was left, and each
+  excess disconnection later cost a handshake of 1 ms.
+- **Suspending costs one `epoll_ctl`,** takes effect in one tick and can be undone. It needs no new message: to a client and to delivery, a suspended connection is a
+  silent link, which both already handle. The closes wait for spare time. Output waits too, because retries to silent batteries cost as much as service.
+- **One second is too short to measure the capacity.** A fan-out, a collection and a compilation can fill it.
+- **Hubs need sockets that are read to their end.** One read takes 64 KiB, which is a second of a hub of 1,000. With one read in each pass, passes stay short while input piles up.
+
+**Wrong guess:** that a loop which is never idle should refuse connections. With the limit at a lag of 50 ms, the surviving gateways of a site's loss closed their ports
+just when they were needed. The limit is now 0.5 s.
+
+## Handshakes
+
+Handshake threads used to block while the [gate](reconnect-storm.md#changes) was closed, so connections waited unseen in the kernel's queue, oldest first. They now accept at
+once, read the ClientHello and start the newest, one in each turn of their loop. That needs no limit on handshakes in progress, which slow clients could fill.
+
+With the queue alone, a gateway that could do 100 handshakes a second collected 19,600 waiting sockets. Accepting those took its spare time, and the clients that it then closed doubled
+their backoff to 30 s. So the port closes while the queue would take over 8 s. A fixed length was not built: one that protects a starved gateway turns away a healthy one's share of a lost site.
+
+The benchmark hid all of this by allowing 512 attempts for each simulator thread. It now paces only a battery's first connection.
+
+## Reconnection behind hubs
+
+The p99 after a site's loss was 26 to 30 s. With 36,000 batteries behind 360 hubs it is 4.8 s, so the tail needs load. A log of every failure with 540,000 batteries on 16 busy CPUs, whose p99 was 24 s,
+showed how it arises. The surviving gateways refuse connections for a few seconds, because they lack grants or time. A refused client's rotation then reaches the silent site, and that
+handshake stalls for 6.5 to 10 s. Its single second attempt may be refused again, and it then waits out 20 s.
+
+| Change in `BatteryClient`; none was measured alone | Before |
+|---|---|
+| A handshake at the site that has just failed is joined by another after 1 s | 6.5 to 10 s |
+| A refused second handshake is repeated every 2 s | Never |
+| A failover whose handshake stalls tries the next site beside it | After 20 s |
+| A failover that every gateway refused may be repeated after 4 s | 30 s |

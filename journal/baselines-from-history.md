@@ -18,7 +18,7 @@ A separate record beside an ordinary baseline entry was rejected, because an aud
 A list of sources alone would let it pick days and revisions. The method therefore has one free input, the latest period, and reads each like day's last revision up to that period's seal.
 The audit derives the list again, and compares it. The payee can still choose when to run the command, and can import a file afterwards.
 
-The mean is for one expected battery, times the present count. A fleet that grows by a tenth in a week would otherwise be paid for the new homes' own use. Scaling by the counted readings was rejected:
+The mean is for one expected battery, times the latest statement's count. The leader's present count would be up to an hour newer, but no statement shows it to an auditor. A fleet that grows by a tenth in a week would otherwise be paid for the new homes' own use. Scaling by the counted readings was rejected:
 settlement counts a battery that is offline as idle, so the baseline must not assume that it runs.
 
 ## A wrong guess

@@ -70,6 +70,12 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
   private List<Path> receiptsFiles = new ArrayList<>();
 
   @Option(
+      names = "--peer-checkpoint",
+      paramLabel = "FILE",
+      description = "A copy of another party's checkpoint.txt, which you keep current. Repeatable.")
+  private List<Path> peerCheckpointFiles = new ArrayList<>();
+
+  @Option(
       names = "--accept-entry",
       paramLabel = "INDEX",
       split = ",",
@@ -128,6 +134,7 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
         Set.copyOf(acceptedEntries),
         Set.copyOf(acceptedBaselinePeriods),
         Set.copyOf(parseDigests("--accept-correction", acceptedCorrections)),
+        peerCheckpointFiles,
         from,
         overdueSeconds);
   }
@@ -149,7 +156,11 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
       // A statement that is published during a long verification is not in its listing.
       Instant listingTime = getTime();
       try {
-        auditor.auditNewStatements(new StatementClient(apiClient));
+        try {
+          auditor.auditNewStatements(new StatementClient(apiClient));
+        } finally {
+          auditor.comparePeerCheckpoints();
+        }
       } catch (IOException | AttestationException | IllegalArgumentException e) {
         // An outage or a partly written receipts file. If it lasts, a statement becomes overdue.
         error = describeError(e);

@@ -59,6 +59,7 @@ final class Auditor {
       Set<Long> acceptedEntries,
       Set<Long> acceptedBaselinePeriods,
       Set<Digest> acceptedCorrections,
+      List<Path> peerCheckpointFiles,
       String from,
       int overdueSeconds) {}
 
@@ -67,6 +68,7 @@ final class Auditor {
 
   private final Settings settings;
   private final StateDirectory directory;
+  private final CheckpointStore checkpoints;
   private final PrintWriter output;
   private final AuditHistory history;
   private final NavigableMap<Long, AuditHistory.Period> periods;
@@ -75,6 +77,7 @@ final class Auditor {
 
   private List<Alarm> listingAlarms = List.of();
   private Optional<Alarm> bundleFailure = Optional.empty();
+  private Optional<Alarm> peerAlarm = Optional.empty();
   private boolean needsListing = true;
   private long lastSaveNanos = System.nanoTime();
 
@@ -82,6 +85,7 @@ final class Auditor {
     this.settings = settings;
     this.directory = directory;
     this.output = output;
+    checkpoints = directory.openCheckpointStore();
     history = directory.readHistory();
     periods = history.getPeriods();
     // Once an audit may have open alarms, a file that cannot be read must not hide them.
@@ -142,9 +146,29 @@ final class Auditor {
     needsListing = history.hasDueRevision();
   }
 
+  /** Needs no cluster. A file that cannot be read hides no other file's fork. */
+  void comparePeerCheckpoints() throws IOException {
+    var errors = new ArrayList<String>();
+    for (Path file : settings.peerCheckpointFiles()) {
+      try {
+        checkpoints.addPeerCheckpoint(
+            TrustInputs.readCheckpoint(file, TrustInputs.readTrustFile(settings.trustFile())));
+      } catch (AttestationException e) {
+        errors.add(String.valueOf(e.getMessage()));
+      }
+    }
+    peerAlarm =
+        checkpoints.compareCheckpoints(
+            periods.isEmpty() ? 0 : periods.lastEntry().getValue().seal());
+    if (!errors.isEmpty()) {
+      throw new IOException(String.join("; ", errors));
+    }
+  }
+
   List<Alarm> listAlarms(Instant now) {
     var alarms = new ArrayList<>(listingAlarms);
     bundleFailure.ifPresent(alarms::add);
+    peerAlarm.ifPresent(alarms::add);
     alarms.addAll(history.listUnpinnedRulesets(settings.pinnedRulesets()));
     periods.forEach((period, verified) -> addReceiptAlarms(period, verified.receipts(), alarms));
     history.getMismatchedBaselines().stream()
@@ -273,11 +297,10 @@ final class Auditor {
         TrustInputs.parseFile(
                 bundleDirectory.resolve(MerkleFrontier.FILE_NAME), MerkleFrontier::parse)
             .treeSize();
-    long lastIndex =
+    SignedCheckpoint signedCheckpoint =
         TrustInputs.parseFile(
-                bundleDirectory.resolve(SignedCheckpoint.FILE_NAME), SignedCheckpoint::parse)
-            .checkpoint()
-            .treeSize();
+            bundleDirectory.resolve(SignedCheckpoint.FILE_NAME), SignedCheckpoint::parse);
+    long lastIndex = signedCheckpoint.checkpoint().treeSize();
     // No correction changes what was instructed.
     boolean checksReceipts = listed.revision() == 0 && !settings.receiptsFiles().isEmpty();
     List<Receipt> rangeReceipts =
@@ -325,6 +348,7 @@ final class Auditor {
     List<BaselineAudit.Claim> mismatchedBaselines = checkBaselines(client, statement);
     List<AuditHistory.Finding> findings =
         verified == null ? checkDerivedBaselines(client, bundle) : List.of();
+    checkpoints.addOwnCheckpoint(signedCheckpoint);
     history.addBundle(bundle, check);
     history.getFindings().addAll(findings);
     bundle.inputs().meterCorrections().getEntries().forEach(this::recordMeterCorrection);
@@ -376,11 +400,11 @@ final class Auditor {
     long period = bundle.statement().period();
     var check = new DerivationCheck(client, periods);
     var findings = new ArrayList<AuditHistory.Finding>();
-    for (DerivedBaseline derived : bundle.inputs().market().listDerivedBaselines()) {
-      if (!check.canRecompute(derived)) {
-        output.printf("The derived baselines of period %s use unverified periods.%n", period);
-        continue;
-      }
+    List<DerivedBaseline> entries = bundle.inputs().market().listDerivedBaselines();
+    if (!entries.stream().allMatch(check::canRecompute)) {
+      output.printf("The derived baselines of period %s use unverified periods.%n", period);
+    }
+    for (DerivedBaseline derived : entries.stream().filter(check::canRecompute).toList()) {
       check
           .findDifference(derived, bundle.inputs().fleet().regionIds())
           .map(text -> "a derived baseline of period " + period + " is wrong: " + text)

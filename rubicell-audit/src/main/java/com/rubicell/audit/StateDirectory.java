@@ -141,12 +141,20 @@ final class StateDirectory implements AutoCloseable {
     lockChannel.close();
   }
 
+  CheckpointStore openCheckpointStore() throws IOException {
+    return new CheckpointStore(root);
+  }
+
   private void replaceFile(String name, byte[] content) throws IOException {
-    Path temporaryFile = Files.write(root.resolve(name + ".tmp"), content);
+    replaceFile(root.resolve(name), content);
+  }
+
+  static void replaceFile(Path file, byte[] content) throws IOException {
+    Path temporaryFile = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), content);
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       channel.force(true);
     }
-    Files.move(temporaryFile, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void deleteTree(Path directory) throws IOException {

@@ -52,6 +52,7 @@ public final class Main {
           "explain",
           "payout",
           "audit",
+          "compare",
           "journal",
           "archive",
           "restore",

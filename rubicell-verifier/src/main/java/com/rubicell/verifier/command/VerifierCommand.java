@@ -15,7 +15,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       VerifyBundlesCommand.class,
       ExplainBundleCommand.class,
-      DividePayoutCommand.class
+      DividePayoutCommand.class,
+      CompareCheckpointsCommand.class
     })
 public final class VerifierCommand {
   private VerifierCommand() {}

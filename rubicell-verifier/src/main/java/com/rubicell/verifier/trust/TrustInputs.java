@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.Receipt;
+import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.TrustFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,17 @@ public final class TrustInputs {
 
   public static TrustFile readTrustFile(Path file) {
     return parseFile(file, TrustFile::parse);
+  }
+
+  /** Reads a checkpoint that a quorum of settlers must have signed. */
+  public static SignedCheckpoint readCheckpoint(Path file, TrustFile trustFile) {
+    return parseFile(
+        file,
+        text -> {
+          SignedCheckpoint signed = SignedCheckpoint.parse(text);
+          signed.verifyQuorum(trustFile);
+          return signed;
+        });
   }
 
   /** Applies {@code parser} to the content of a UTF-8 file of at most 1 MiB. */

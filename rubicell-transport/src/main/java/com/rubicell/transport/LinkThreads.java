@@ -1,5 +1,6 @@
 package com.rubicell.transport;
 
+import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
@@ -14,18 +15,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Threads that do the encoding, TLS and system calls of a dispatch node's links to gateways, which
- * would otherwise take most of the leader's node thread. The {@link Lane#CONTROL} links of the
- * first gateways stay on the node thread, so that a small cluster's barrier never waits for a
- * second thread. See journal/leader-thread.md.
+ * would otherwise take most of the leader's node thread. The {@link Lane#CONTROL} links of a small
+ * cluster stay on the node thread, so that its barrier never waits for a second thread. See
+ * journal/leader-thread.md.
  */
 final class LinkThreads {
   /** An odd count, so that the two lanes of consecutive gateways are spread over all threads. */
@@ -34,38 +35,55 @@ final class LinkThreads {
   static final int FIRST_GATEWAY_INDEX = 12;
 
   /** Further messages are dropped while this many wait for a thread in one direction. */
-  private static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
+  static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
 
   private record Worker(EventLoop eventLoop, PeerLinks links) {}
 
   private final List<Worker> workers = new ArrayList<>();
   private final Map<LinkKey, Worker> workerByLink = new ConcurrentHashMap<>();
-  private final Semaphore receivePermits = new Semaphore(MAX_QUEUED_MESSAGE_COUNT);
   private final Semaphore sendPermits = new Semaphore(MAX_QUEUED_MESSAGE_COUNT);
-  private final Executor nodeExecutor;
+  private final ReceiveQueue receiveQueue;
+  private final Consumer<Throwable> failureHandler;
 
-  /** {@code frameDecoder} runs on these threads, and returns a task for {@code nodeExecutor}. */
+  /** {@code frameDecoder} runs on these threads, and returns a task for {@code receiveQueue}. */
   LinkThreads(
       EventLoopGroup group,
       BiFunction<EventLoop, BiConsumer<NodeId, ByteBuf>, PeerLinks> linksFactory,
       BiFunction<NodeId, ByteBuf, Runnable> frameDecoder,
-      Executor nodeExecutor) {
-    this.nodeExecutor = nodeExecutor;
+      ReceiveQueue receiveQueue,
+      Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    this.receiveQueue = receiveQueue;
     for (EventExecutor executor : group) {
       EventLoop eventLoop = (EventLoop) executor;
       var worker =
           new Worker(
               eventLoop,
               linksFactory.apply(
-                  eventLoop,
-                  (source, frame) ->
-                      queueTask(nodeExecutor, receivePermits, frameDecoder.apply(source, frame))));
+                  eventLoop, (source, frame) -> receiveMessage(frameDecoder.apply(source, frame))));
       worker.links().setAcceptListener(key -> workerByLink.put(key, worker));
       workers.add(worker);
     }
   }
 
-  /** Returns whether {@code owner} serves its links with {@code peer} on these threads. */
+  /** Returns whether {@code local} opens its link with {@code peer} to these threads. */
+  static boolean selectsThreads(Topology topology, NodeId local, NodeId peer, Lane lane) {
+    return servesLink(peer, local, lane)
+        || (servesLink(peer, local, Lane.BULK)
+            && topology.contains(NodeId.of(NodeRole.GATEWAY, FIRST_GATEWAY_INDEX)));
+  }
+
+  /** Returns whether the newest link of {@code key} was opened to these threads. */
+  boolean hasAcceptedLink(LinkKey key) {
+    return workerByLink.containsKey(key);
+  }
+
+  /** Call it when the node thread has accepted a newer link. */
+  void discardAcceptedLink(LinkKey key) {
+    workerByLink.remove(key);
+  }
+
+  /** Returns whether {@code owner} always serves its links with {@code peer} on these threads. */
   static boolean servesLink(NodeId owner, NodeId peer, Lane lane) {
     return owner.role() == NodeRole.DISPATCH
         && peer.role() == NodeRole.GATEWAY
@@ -85,34 +103,30 @@ final class LinkThreads {
     Worker worker =
         workerByLink.getOrDefault(
             new LinkKey(destination, lane), workers.get(destination.index() % workers.size()));
-    queueTask(
-        worker.eventLoop(),
-        sendPermits,
-        () -> {
-          try {
-            worker.links().send(destination, builder.get());
-          } catch (RuntimeException | Error e) {
-            nodeExecutor.execute(
-                () -> {
-                  throw e;
-                });
-          }
-        });
-  }
-
-  private void queueTask(Executor executor, Semaphore permits, Runnable task) {
-    if (!permits.tryAcquire()) {
-      workers.getFirst().links().countDroppedMessage();
+    if (!sendPermits.tryAcquire()) {
+      worker.links().countDroppedMessage();
       return;
     }
     try {
-      executor.execute(
-          () -> {
-            permits.release();
-            task.run();
-          });
+      worker
+          .eventLoop()
+          .execute(
+              () -> {
+                sendPermits.release();
+                try {
+                  worker.links().send(destination, builder.get());
+                } catch (RuntimeException | Error e) {
+                  failureHandler.accept(e);
+                }
+              });
     } catch (RejectedExecutionException expected) {
       // The node is stopping.
+    }
+  }
+
+  private void receiveMessage(Runnable handlerCall) {
+    if (!receiveQueue.offerTask(handlerCall)) {
+      workers.getFirst().links().countDroppedMessage();
     }
   }
 }

@@ -209,7 +209,7 @@ final class PeerLinks {
     Link link = new Link(key);
     Topology topology = configuration.get().getTopology();
     InetSocketAddress address =
-        LinkThreads.servesLink(key.peer(), localNode, key.lane())
+        LinkThreads.selectsThreads(topology, localNode, key.peer(), key.lane())
             ? topology.getLinkThreadAddress(key.peer())
             : topology.getPeerAddress(key.peer());
     Bootstrap bootstrap =

@@ -147,14 +147,16 @@ class NodeContextTest {
     assertArrayEquals(payload, ((Echo) received.take()).payload());
   }
 
-  @Test
-  void servesBothLanesOfALaterGatewayOnLinkThreads() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, LinkThreads.FIRST_GATEWAY_INDEX})
+  void servesBothLanesOfALargeClustersGatewayOnLinkThreads(int gatewayIndex) throws Exception {
     NodeId replica = NodeId.parse("dispatch-0");
-    NodeId gateway = NodeId.of(NodeRole.GATEWAY, LinkThreads.FIRST_GATEWAY_INDEX);
+    NodeId lastGateway = NodeId.of(NodeRole.GATEWAY, LinkThreads.FIRST_GATEWAY_INDEX);
+    NodeId gateway = NodeId.of(NodeRole.GATEWAY, gatewayIndex);
     Path file = directory.resolve("cluster.toml");
     Files.writeString(
         file,
-        Files.readString(file).replace("\"gateway-0\"", "\"gateway-0\", \"" + gateway + "\""));
+        Files.readString(file).replace("\"gateway-0\"", "\"gateway-0\", \"" + lastGateway + "\""));
     startNode(
         replica,
         context ->

@@ -49,6 +49,20 @@ final class GatewayLossTest {
     assertEquals(69, countOfflineBatteries());
   }
 
+  /** The replicas run for a tenth of the time, so 1.3 s have only three ticks. */
+  @Test
+  void starvedLeaderDeprioritizesTheGatewayByElapsedTime() {
+    for (int round = 0; round < 3; round++) {
+      cluster.replicas.forEach(replica -> replica.environment.pause());
+      cluster.runForMillis(390);
+      cluster.replicas.forEach(replica -> replica.environment.resume());
+      cluster.runForMillis(40);
+    }
+    byte[] states = cluster.awaitLeader().getAvailability(0);
+    assertEquals(
+        RegionAvailability.DEPRIORITIZED_LINK_CLASS, RegionAvailability.getLinkClass(states[0]));
+  }
+
   @Test
   void failoverDefersNoCorrection() {
     cluster.awaitLeader().environment.pause();

@@ -41,11 +41,8 @@ final class GatewayFeed {
   final long feedId;
   Registration registration = Registration.DEREGISTERED;
 
-  /**
-   * Leader ticks since the last grant request. Ticks, unlike time, do not pass while the leader is
-   * paused.
-   */
-  int silentTickCount;
+  /** The sum of the ticks' intervals since the last grant request. */
+  long silentMillis;
 
   /** Travels with the next update, which is at the latest the next grant. */
   private Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
@@ -111,13 +108,13 @@ final class GatewayFeed {
    *
    * @param deprioritizationMillis the length of an outage from which the service has failed
    */
-  boolean recordTick(int tickMillis, int deprioritizationMillis) {
+  boolean recordTick(int elapsedMillis, int deprioritizationMillis) {
     Service previous = getService();
     boolean hadRecentSummaries = hasRecentSummaries();
-    silentTickCount++;
-    summaryAgeMillis += tickMillis;
-    usableGrants.advanceTime(tickMillis);
-    promptGrants.advanceTime(tickMillis);
+    silentMillis += elapsedMillis;
+    summaryAgeMillis += elapsedMillis;
+    usableGrants.advanceTime(elapsedMillis);
+    promptGrants.advanceTime(elapsedMillis);
     hasFailed =
         usableGrants.hasFailed()
             && (hasFailed

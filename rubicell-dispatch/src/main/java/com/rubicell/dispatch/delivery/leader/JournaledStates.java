@@ -9,17 +9,17 @@ import java.util.List;
  * gateways' reports. The node thread refreshes it between the worker's uses.
  */
 final class JournaledStates {
-  /** Gateways examine each battery once in this many ticks, so no limit changes more often. */
-  private static final int LIMIT_INTERVAL_TICKS = 10;
+  /** Gateways examine each battery once in this time, so no limit changes more often. */
+  private static final int LIMIT_INTERVAL_MILLIS = 1000;
 
   private final List<byte[]> availabilityByRegion = new ArrayList<>();
   private final List<byte[]> limitsByRegion = new ArrayList<>();
-  private long nextLimitTick;
+  private long nextLimitMillis;
   private boolean hasPowerLimits;
 
-  void copyFrom(DeliveryHost host, long tickCount) {
-    hasPowerLimits = tickCount >= nextLimitTick;
-    nextLimitTick = hasPowerLimits ? tickCount + LIMIT_INTERVAL_TICKS : nextLimitTick;
+  void copyFrom(DeliveryHost host, long nowMillis) {
+    hasPowerLimits = nowMillis >= nextLimitMillis;
+    nextLimitMillis = hasPowerLimits ? nowMillis + LIMIT_INTERVAL_MILLIS : nextLimitMillis;
     for (int regionIndex = 0; regionIndex < host.getRegionCount(); regionIndex++) {
       int batteryCount = host.getBatteryCount(regionIndex);
       copyColumn(

@@ -50,7 +50,9 @@ def parse_arguments() -> argparse.Namespace:
         "--output-directory", type=Path, help="a new directory to keep (default: temporary, kept only on failure)"
     )
     parser.add_argument("--no-partitions", action="store_true", help="omit the faults that need nftables")
-    parser.add_argument("--no-fleet-changes", action="store_true", help="omit exclusions, moves and other changes")
+    parser.add_argument(
+        "--no-fleet-changes", action="store_true", help="omit fleet changes, restrictions and corrections"
+    )
     parser.add_argument("--gb-balancing", action="store_true", help="settle under gb-balancing, with market imports")
     parser.add_argument("--no-self-test", action="store_true", help="omit the checks of mutated histories")
     parser.add_argument("--recheck", action="store_true", help="check the history in --output-directory again")

@@ -60,6 +60,16 @@ def create_gb_ruleset(grace_s: int, provisional_price: int) -> Json:
     return {"algorithm": GB_BALANCING, "parameters": parameters}
 
 
+async def repeat_until_answered(clients: list[HttpClient], path: str, body: Json | str) -> list[Attempt]:
+    """Sends an idempotent request to random api nodes, and returns every attempt."""
+    attempts: list[Attempt] = []
+    deadline = get_time() + RESOLUTION_TIMEOUT_S
+    while not attempts or (get_time() < deadline and not 200 <= attempts[-1].status < 500):
+        await asyncio.sleep(0.3 if attempts else 0)
+        attempts.append(await random.choice(clients).request_json(path, body, 15))
+    return attempts
+
+
 class GridOperator:
     """Sends open-loop load. SINGLE_NODE sends once to api-0; TWO_NODE sends to both nodes and resolves `pending`."""
 
@@ -326,18 +336,15 @@ class FleetAdministrator:
             await asyncio.sleep(self.generator.uniform(0.5, 4))
             command, path, body = self.create_command()
             self.history.admin_commands.append(command)
-            deadline = get_time() + RESOLUTION_TIMEOUT_S
-            while get_time() < deadline:
-                command.attempts.append(await self.generator.choice(self.clients).request_json(path, body, 15))
-                if 200 <= command.attempts[-1].status < 500:
-                    break
-                await asyncio.sleep(0.3)
+            if isinstance(body, str):
+                command.zone_ids = {name: self.rows[name].zone_id for name in command.battery_ids}
+            command.attempts = await repeat_until_answered(self.clients, path, body)
             for client in self.clients:
                 command.lookups.append(await client.request_json(f"/v1/batteries/{command.battery_ids[0]}", None, 2))
 
     def create_command(self) -> tuple[AdminCommand, str, Json | str]:
         generator = self.generator
-        weights = {"exclude": 30, "include": 25, "move": 20, "rate": 15, "retire": 4, "enrol": 8}
+        weights = {"exclude": 30, "include": 25, "move": 20, "zone": 12, "rate": 15, "retire": 4, "enrol": 8}
         kind = generator.choices(list(weights), list(weights.values()))[0]
         # Batteries of the regions with few instructions are preferred, because no later instruction hides an error.
         is_restricted = generator.random() < 0.7
@@ -361,7 +368,7 @@ class FleetAdministrator:
             del self.rows[battery_ids[0]]
             self.excluded_ids.discard(battery_ids[0])
             return AdminCommand(kind, battery_ids[:1], {}), "/v1/fleet/retire", {"battery_ids": battery_ids[:1]}
-        if kind in ("move", "rate"):
+        if kind in ("move", "zone", "rate"):
             for name in battery_ids:
                 original = self.history.enrolments[name]
                 if kind == "move":
@@ -369,7 +376,11 @@ class FleetAdministrator:
                         original.region_id,
                         generator.choice(CLIENT_REGIONS[generator.choice((BOOKING, CALM))]),
                     ]
-                    self.rows[name] = replace(self.rows[name], region_id=generator.choice(region_ids + region_ids[1:]))
+                    region_id = generator.choice(region_ids + region_ids[1:])
+                    self.rows[name] = replace(self.rows[name], region_id=region_id, zone_id="")
+                elif kind == "zone":
+                    zone_id = self.rows[name].zone_id and f"{original.region_id}-{generator.randrange(2)}"
+                    self.rows[name] = replace(self.rows[name], zone_id=zone_id)
                 else:
                     self.rows[name] = replace(
                         self.rows[name], rating_w=original.rating_w // generator.choice((1, 2, 4))

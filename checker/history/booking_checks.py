@@ -366,6 +366,8 @@ def check_feed(history: History, journal: Journal, report: Report) -> None:
 def check_resplits(history: History, journal: Journal, report: Report) -> None:
     """DL9, DL13, IN12, IN15: a re-split carries its instruction's level, and gives power only within its span."""
     require, model = report.require_condition, compute_spans(journal)
+    requests = [item.request for item in history.restrictions]
+    restriction_starts_ms = {parse_time(request["start_at"]) for request in requests if "start_at" in request}
     for (index, region_id), split in journal.splits.items():
         if split.kind == "stop":
             require(not any(split.levels_w), "P2_DISPLACED_START", index, region_id, split)
@@ -393,6 +395,10 @@ def check_resplits(history: History, journal: Journal, report: Report) -> None:
                 error_w = abs(level_w - interpolate_power(original.get_level_profile(), time_ms - original.start_ms))
                 if error_w <= 2:
                     expected = sorted([*expected, (time_ms, level_w)], key=lambda point: point[0])
+        if actual[-1][0] + 1000 in restriction_starts_ms and actual[-1][0] < expected[-1][0]:
+            last_w = interpolate_power(original.get_level_profile(), actual[-1][0] - original.start_ms)
+            expected = [point for point in expected if point[0] < actual[-1][0]]
+            expected += actual[-1:] if abs(actual[-1][1] - last_w) <= 2 else []
         if actual[0][0] <= split.time_ms:  # A further point up to the header's time makes the earlier ones redundant.
             expected = [point for point in expected if point[0] >= actual[0][0]]
         is_held = actual[:-1] in (expected, expected[:-1]) and actual[-1][1] == expected[-1][1]

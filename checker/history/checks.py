@@ -6,7 +6,7 @@ import struct
 from collections import Counter, defaultdict
 from hashlib import sha256
 
-from . import booking_checks, delivery_checks, statement_checks
+from . import booking_checks, delivery_checks, meter_corrections, restrictions, statement_checks
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import (
     CEASE_PROFILE,
@@ -343,6 +343,9 @@ CHECKS = [
     delivery_checks.check_fleet_changes,
     delivery_checks.check_session_drops,
     delivery_checks.check_power_limits,
+    restrictions.check_restrictions,
+    restrictions.check_reserves,
+    meter_corrections.check_meter_corrections,
     check_quorums,
     check_readings,
     check_rulesets,

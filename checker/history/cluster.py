@@ -34,8 +34,9 @@ def has_private_loopback() -> bool:
 
 
 def format_fleet_file(enrolments: Iterable[Enrolment]) -> str:
-    rows = ["battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,hub_id"] + [
-        f"{item.battery_id},{item.region_id},{item.rating_w},{item.rating_w},{item.capacity_wh},{item.hub_id}"
+    rows = ["battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,hub_id,zone_id"] + [
+        f"{item.battery_id},{item.region_id},{item.rating_w},{item.rating_w},{item.capacity_wh},"
+        f"{item.hub_id},{item.zone_id}"
         for item in enrolments
     ]
     return "\n".join(rows) + "\n"

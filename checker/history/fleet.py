@@ -35,6 +35,7 @@ LINK_PROFILES = {
 }
 HUB_FEATURES = {"hub-0": None, "hub-1": 0b1101}
 HOME_REGIONS = ("west", "booked-b", "calm-c")
+ZONED_REGIONS = ("north", "south", "west", "steady", "booked-a", "calm-a")
 CONTINUATION_FEATURE, REASON_CODE_FEATURE = 1, 8
 LATE_BATTERY_COUNT = 6
 MAX_BACKOFF_S = 4  # Every failed attempt on loopback is refused or times out without work for a gateway.
@@ -65,7 +66,10 @@ def create_enrolments(battery_count: int, generator: random.Random) -> dict[str,
         battery_id = f"b{index:04}"
         meter_step_j = generator.choices((1, 3600, METER_STEP_J), (7, 2, 1))[0]
         home_w = generator.randint(-300, 900) if region_id in HOME_REGIONS else 0
-        behaviour = (link_class, features, gain, is_enrolled_late, meter_step_j, home_w)
+        # Two batteries of each region have no zone, so that restrictions cannot take all of its power.
+        has_zone = region_id in ZONED_REGIONS and index >= 2 * len(REGION_WEIGHTS)
+        zone_id = f"{region_id}-{index % 2}" if has_zone else ""
+        behaviour = (link_class, features, gain, is_enrolled_late, meter_step_j, home_w, zone_id)
         enrolments[battery_id] = Enrolment(battery_id, region_id, rating_w, 3 * rating_w, hub_id, *behaviour)
     return enrolments
 

@@ -14,7 +14,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from .records import METER_STEP_J, PERIOD_S, Json
+from .records import METER_STEP_J, PERIOD_S, CorrectionRow, Json
 from .transports import decode_varint
 
 T = TypeVar("T")
@@ -490,8 +490,11 @@ def parse_market_entry(journal: Journal, decoder: Decoder, header: Header) -> No
         54: lambda: (read_region_id(), decoder.read_list(lambda: read_integers("iqqq"))),
         55: lambda: (read_region_id(), *read_integers("qqq")),
         56: lambda: (journal.battery_ids[decoder.read_int32()],),
+        68: lambda: CorrectionRow(decoder.read_text(), *read_integers("qqii")),
     }
     _, period = decoder.read_text(), decoder.read_int64()
+    for _ in range(3 if header.entry_type == 68 else 0):
+        decoder.read_text()  # The proposal's caller, correction_id and reason.
     values = [read_integers("q")] if header.entry_type == 34 else decoder.read_list(record_readers[header.entry_type])
     journal.market_entries.append(MarketEntry(header.entry_index, header.time_ms, header.entry_type, period, values))
 
@@ -539,7 +542,7 @@ def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: by
                 key = (decoder.read_int64(), journal.region_ids[decoder.read_int32()], bool(decoder.read_byte()))
                 bitmaps = [int.from_bytes(decoder.read_bytes(), "little") for _ in range(5)]
                 journal.deliveries.append(Delivery(header.entry_index, header.time_ms, *key, *bitmaps))
-        case 32 | 33 | 34 | 54 | 55 | 56:
+        case 32 | 33 | 34 | 54 | 55 | 56 | 68:
             parse_market_entry(journal, decoder, header)
         case 45:
             _, _, issued_at_ms = decoder.read_text(), decoder.read_text(), decoder.read_int64()

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-from . import booking_checks, checks, delivery_checks, statement_checks
+from . import booking_checks, checks, delivery_checks, meter_corrections, restrictions, statement_checks
 from .api_clients import TWO_NODE
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import Delivery, Journal, Split
@@ -113,6 +113,8 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     yield "P3_READING_LOST", checks.check_readings, replace(journal, readings=early_readings)
     yield from generate_booking_mutations(history, journal)
     yield from generate_delivery_mutations(history, journal)
+    if history.restrictions:
+        yield from generate_administration_mutations(history, journal)
 
 
 def alter_answers(history: History, changes: Json) -> History:
@@ -228,6 +230,25 @@ def generate_delivery_mutations(history: History, journal: Journal) -> Iterator[
     yield "BP10_LIMIT_EXCEEDED", delivery_checks.check_power_limits, replace(history, power_limits=limits)
     registry = {name: replace(item, placements=[]) for name, item in journal.registry.items()}
     yield "FL6_POWER_AFTER_LEAVING", delivery_checks.check_splits, replace(journal, registry=registry)
+
+
+def generate_administration_mutations(history: History, journal: Journal) -> Iterator[Mutation]:
+    def alter_requests(changes: Json) -> History:
+        altered = [replace(item, request=item.request | changes) for item in history.restrictions]
+        return replace(history, restrictions=altered)
+
+    opt_outs = alter_requests({"max_export_w": 0, "max_import_w": 0})
+    for code in ("RS_LIMIT_EXCEEDED", "RS_OPT_OUT_HELD"):
+        yield code, restrictions.check_restrictions, opt_outs
+    for code, changes in (("RS_REFUSED", {"status": 422}), ("RS_LATE_GUARANTEE", {"completed_at": 0})):
+        altered = [replace(item, attempts=[replace(item.attempts[-1], **changes)]) for item in history.restrictions]
+        yield code, restrictions.check_restrictions, replace(history, restrictions=altered)
+    reserves = alter_requests({"reserve_wh": 1, "max_export_w": 1, "battery_ids": journal.battery_ids})
+    yield "RS_RESERVE_NOT_HELD", restrictions.check_reserves, reserves
+    rejected = [replace(item, is_approved=False) for item in history.meter_corrections]
+    yield "MC_WRONG_ENTRIES", meter_corrections.check_meter_corrections, replace(history, meter_corrections=rejected)
+    uncorrected = [entry for entry in journal.market_entries if entry.entry_type != 68]
+    yield "P3_WRONG_TOTAL", statement_checks.check_statements, replace(journal, market_entries=uncorrected)
 
 
 def run_self_test(history: History, journal: Journal, report: Report) -> None:

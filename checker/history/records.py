@@ -3,7 +3,7 @@
 import math
 import time
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 PERIOD_S = 30
 CLOSE_GRACE_S = 5
@@ -37,6 +37,7 @@ class Enrolment:
     is_enrolled_late: bool = False
     meter_step_j: int = 1
     home_w: int = 0  # The output while the battery follows no setpoint.
+    zone_id: str = ""
 
 
 @dataclass(slots=True)
@@ -145,7 +146,7 @@ class Submission:
 
 @dataclass
 class AdminCommand:
-    """A fleet change, repeated until it is answered. kind is exclude, include, move, rate, retire or enrol."""
+    """A fleet change, repeated until it is answered. kind is exclude, include, move, zone, rate, retire or enrol."""
 
     kind: str
     battery_ids: list[str]
@@ -153,6 +154,30 @@ class AdminCommand:
     until: float | None = None
     attempts: list[Attempt] = field(default_factory=list)
     lookups: list[Attempt] = field(default_factory=list)
+    zone_ids: dict[str, str] = field(default_factory=dict)  # Of an import, by battery_id.
+
+
+@dataclass
+class Restriction:
+    request: Json
+    attempts: list[Attempt]
+    end_attempts: list[Attempt] = field(default_factory=list)
+
+
+class CorrectionRow(NamedTuple):
+    battery_id: str
+    start_s: int
+    end_s: int
+    scale_ppm: int
+    offset_j: int
+
+
+@dataclass(frozen=True)
+class MeterCorrection:
+    correction_id: str
+    rows: list[CorrectionRow]
+    is_approved: bool
+    answers: list[Attempt]  # To the proposal and to the decision.
 
 
 @dataclass
@@ -212,6 +237,8 @@ class History:
     # Resubmissions after the run, of the instructions that were accepted without an answer.
     late_acceptances: list[Attempt] = field(default_factory=list)
     admin_commands: list[AdminCommand] = field(default_factory=list)
+    restrictions: list[Restriction] = field(default_factory=list)
+    meter_corrections: list[MeterCorrection] = field(default_factory=list)
     market_imports: list[tuple[str, str, Attempt]] = field(default_factory=list)  # (input name, file, the request)
     schedule_samples: list[Attempt] = field(default_factory=list)
     feed_errors: list[Attempt] = field(default_factory=list)

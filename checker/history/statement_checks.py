@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from fractions import Fraction
 from typing import Any
 
 from . import reference_settlement as reference
@@ -38,6 +39,19 @@ def select_counted_readings(readings: list[JournalReading]) -> list[JournalReadi
     return list(counted.values())
 
 
+def correct_readings(readings: list[JournalReading], market_entries: list[MarketEntry]) -> list[JournalReading]:
+    """Applies the last row of each battery and second to its original value (docs/spec/meter-corrections.md)."""
+    rows = [row for entry in market_entries if entry.entry_type == 68 for row in entry.values]
+    rules = {(name, second): rule for name, start_s, end_s, *rule in rows for second in range(start_s, end_s)}
+
+    def correct_reading(reading: JournalReading) -> JournalReading:
+        scale_ppm, offset_j = rules[reading.battery_id, reading.second]
+        energy_j = reference.round_half_away(Fraction(reading.energy_j * scale_ppm, 1_000_000)) + offset_j
+        return reading._replace(energy_j=reference.clamp_value(energy_j, -(2**31), 2**31 - 1))
+
+    return [correct_reading(item) if (item.battery_id, item.second) in rules else item for item in readings]
+
+
 def check_statements(history: History, journal: Journal, report: Report) -> None:
     """P3 and P4: every revision has the totals of its sealed readings, and the reference implementation's money."""
     model, entries = compute_spans(journal), {entry.index: entry for entry in journal.instructions}
@@ -48,10 +62,6 @@ def check_statements(history: History, journal: Journal, report: Report) -> None
     for (period, revision), statement in journal.statements.items():
         document, ruleset = statement.document, get_ruleset(history, period)
         seal_number = int(document["seal"]["number"])
-        readings = select_counted_readings(
-            [item for item in period_readings[period] if item.seal_number <= seal_number]
-        )
-        check_totals(statement, readings, report)
         closing_seal = int(journal.statements.get((period, 0), statement).document["seal"]["number"])
         closing_index, last_index = journal.cuts[closing_seal, 0][0], journal.cuts[seal_number, 0][0]
         market_entries = [
@@ -59,6 +69,9 @@ def check_statements(history: History, journal: Journal, report: Report) -> None
             for entry in journal.market_entries
             if entry.period == period and entry.index <= (closing_index if entry.entry_type in (55, 56) else last_index)
         ]
+        sealed_readings = [item for item in period_readings[period] if item.seal_number <= seal_number]
+        readings = correct_readings(select_counted_readings(sealed_readings), market_entries)
+        check_totals(statement, readings, report)
         for region in document["regions"]:
             region_id = region["region_id"]
             members = {

@@ -34,7 +34,9 @@ from .api_clients import (
 from .cluster import ALL_NODES, GATEWAY_NODES, Cluster
 from .faults import FaultInjector
 from .fleet import FleetProcess, Outage, create_enrolments
+from .meter_corrections import correct_meters
 from .records import PERIOD_S, Enrolment, History, get_time
+from .restrictions import change_restrictions
 
 FLEET_PROCESS_COUNT = 2
 STATEMENT_TIMEOUT_S = 100
@@ -120,6 +122,11 @@ async def run_clients(
         senders.append(group.create_task(administrator.change_fleet()))
         end_time = get_time() + options.duration_s
         senders.append(group.create_task(import_market_inputs(cluster, history, options.seed, end_time)))
+        if options.has_fleet_changes:
+            senders += [
+                group.create_task(send(cluster, history, options.seed, end_time))
+                for send in (change_restrictions, correct_meters)
+            ]
         await injector.inject_faults(options.fault_names, end_time)
         await asyncio.sleep(5)
         administrator.is_running = False

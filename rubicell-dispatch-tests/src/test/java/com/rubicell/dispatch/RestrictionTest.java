@@ -199,6 +199,8 @@ final class RestrictionTest {
     DispatchReply.EventStatus event = fixture.listEvents().getLast();
     assertInstanceOf(DispatchEvent.RestrictionsChanged.class, event.event());
     assertEquals(expected, event.getChange().atRisk());
+    assertEquals(40_000, queryOffer(getTimeMillis() + 600_000));
+    assertEquals(28_000, queryOffer(getTimeMillis() + HOUR_MILLIS));
   }
 
   @Test

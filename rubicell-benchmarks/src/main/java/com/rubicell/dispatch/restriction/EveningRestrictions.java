@@ -66,7 +66,7 @@ public final class EveningRestrictions {
         .toList();
   }
 
-  /** Examines every limited zone, as the leader does every two seconds. */
+  /** Examines every limited zone, as the leader does at least each minute. */
   public List<ZoneShares> proposeShares() {
     List<ZoneShares> proposals = new ArrayList<>();
     for (int regionIndex = 0; regionIndex < state.getRegionCount(); regionIndex++) {

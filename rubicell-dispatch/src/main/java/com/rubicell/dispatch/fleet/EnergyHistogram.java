@@ -16,7 +16,7 @@ public final class EnergyHistogram {
   private static final int LEVEL_COUNT = RegionAvailability.CHARGE_LEVEL_COUNT;
 
   /** A C-rate is a power limit over a capacity, in units of 2^-20 per hour. */
-  private static final long RATE_UNIT = 1L << 20;
+  static final long RATE_UNIT = 1L << 20;
 
   private final Long2ObjectLinkedOpenHashMap<Bucket> bucketByKey =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -25,6 +25,8 @@ public final class EnergyHistogram {
    * A battery that stands for a part of a bucket, at one charge level.
    *
    * @param groupKey equal for the rows of a region that stand for the same batteries
+   * @param tierWatts if restrictions weaken the row, its export and import limit in each of the
+   *     {@link LimitTiers} after the first
    */
   public record Row(
       long groupKey,
@@ -32,7 +34,33 @@ public final class EnergyHistogram {
       long capacityWattHours,
       long reserveWattHours,
       long exportLimitWatts,
-      long importLimitWatts) {}
+      long importLimitWatts,
+      long[] tierWatts) {
+    private static final long[] NO_WATTS = {};
+
+    public Row(
+        long groupKey,
+        int chargeLevel,
+        long capacityWattHours,
+        long reserveWattHours,
+        long exportLimitWatts,
+        long importLimitWatts) {
+      this(
+          groupKey,
+          chargeLevel,
+          capacityWattHours,
+          reserveWattHours,
+          exportLimitWatts,
+          importLimitWatts,
+          NO_WATTS);
+    }
+
+    long getLimitWatts(int tier, Direction direction) {
+      return tier > 0 && tierWatts.length > 0
+          ? tierWatts[2 * (tier - 1) + direction.ordinal()]
+          : direction == Direction.EXPORT ? exportLimitWatts : importLimitWatts;
+    }
+  }
 
   /** Batteries whose C-rates differ by less than half an octave. */
   final class Bucket {
@@ -81,8 +109,8 @@ public final class EnergyHistogram {
      */
     private void addRows(int chargeLevel, List<Row> rows) {
       long capacity = sums[4 * chargeLevel + 2];
-      long exportCut = findFastCapacity(chargeLevel, Direction.EXPORT);
-      long importCut = findFastCapacity(chargeLevel, Direction.IMPORT);
+      long exportCut = findCut(chargeLevel, Direction.EXPORT);
+      long importCut = findCut(chargeLevel, Direction.IMPORT);
       long from = 0;
       for (long to :
           new long[] {Math.min(exportCut, importCut), Math.max(exportCut, importCut), capacity}) {
@@ -102,32 +130,42 @@ public final class EnergyHistogram {
       }
     }
 
-    /** Returns the capacity that has the highest C-rate, if the rest has the lowest. */
-    private long findFastCapacity(int chargeLevel, Direction direction) {
+    private long findCut(int chargeLevel, Direction direction) {
       int index = direction.ordinal();
-      long capacity = sums[4 * chargeLevel + 2];
-      if (minRates[index] == maxRates[index]) {
-        return capacity;
-      }
-      long excessWatts =
-          sums[4 * chargeLevel + index]
-              - Proportions.scaleValue(capacity, minRates[index], RATE_UNIT);
-      return Math.min(
-          capacity,
-          Proportions.scaleValue(excessWatts, RATE_UNIT, maxRates[index] - minRates[index]));
+      return findFastCapacity(
+          sums[4 * chargeLevel + index],
+          sums[4 * chargeLevel + 2],
+          minRates[index],
+          maxRates[index]);
     }
 
-    /** Returns the power of the fastest {@code wattHours} of the capacity. */
     private long sumWatts(int chargeLevel, Direction direction, long wattHours) {
       int index = direction.ordinal();
-      long watts = sums[4 * chargeLevel + index];
-      long remainingWattHours = sums[4 * chargeLevel + 2] - wattHours;
-      return remainingWattHours == 0
-          ? watts
-          : Math.min(
-              Proportions.scaleValue(wattHours, maxRates[index], RATE_UNIT),
-              watts - Proportions.scaleValue(remainingWattHours, minRates[index], RATE_UNIT));
+      return sumFastWatts(
+          sums[4 * chargeLevel + index],
+          sums[4 * chargeLevel + 2],
+          minRates[index],
+          maxRates[index],
+          wattHours);
     }
+  }
+
+  /** Returns the capacity that has the highest C-rate, if the rest has the lowest. */
+  static long findFastCapacity(long watts, long capacity, long minRate, long maxRate) {
+    if (minRate == maxRate) {
+      return capacity;
+    }
+    long excessWatts = watts - Proportions.scaleValue(capacity, minRate, RATE_UNIT);
+    return Math.min(capacity, Proportions.scaleValue(excessWatts, RATE_UNIT, maxRate - minRate));
+  }
+
+  /** Returns the power of the fastest {@code wattHours} of the capacity. */
+  static long sumFastWatts(long watts, long capacity, long minRate, long maxRate, long wattHours) {
+    return wattHours == capacity
+        ? watts
+        : Math.min(
+            Proportions.scaleValue(wattHours, maxRate, RATE_UNIT),
+            watts - Proportions.scaleValue(capacity - wattHours, minRate, RATE_UNIT));
   }
 
   /** Returns a copy of the buckets whose destination passes {@code destinationFilter}. */

@@ -34,6 +34,17 @@ public record Flow(
     return kind == Kind.IMPORTED_BASELINE || kind == Kind.MEASURED_BASELINE;
   }
 
-  /** The indexes from {@code first} until before {@code end}. */
-  public record Rows(int first, int end) {}
+  /**
+   * The indexes from {@code first} until before {@code end}, under one of the {@link LimitTiers}.
+   */
+  public record Rows(int first, int end, int tier) {
+    public Rows(int first, int end) {
+      this(first, end, 0);
+    }
+
+    /** Returns the position of the rows' power limits among those of all tiers. */
+    int getColumn(Direction direction) {
+      return 2 * tier + direction.ordinal();
+    }
+  }
 }

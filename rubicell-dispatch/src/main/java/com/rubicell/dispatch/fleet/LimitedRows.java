@@ -3,15 +3,18 @@ package com.rubicell.dispatch.fleet;
 import com.rubicell.dispatch.fleet.BatteryClasses.Member;
 import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
 import com.rubicell.model.dispatch.RegionAvailability;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
  * A region's rows for a projection, in which the batteries that restrictions weaken have rows of
- * their own. It is valid until the region changes.
+ * their own, with power limits for each of the {@link LimitTiers}. It is valid until the region
+ * changes. A <em>column</em> is one direction of one tier.
  */
 public final class LimitedRows {
   /** The {@link Row#groupKey} of every weakened battery. No other is this low. */
@@ -20,42 +23,129 @@ public final class LimitedRows {
   /** The charge levels that an unrestricted battery can use between its two ends. */
   private static final int USABLE_LEVEL_COUNT = RegionAvailability.CHARGE_LEVEL_COUNT - 3;
 
-  private static final int MAX_EXACT_ROW_COUNT = 16;
+  /** C-rates that differ by less than this part, as after rounding, need no rows of their own. */
+  private static final int RATE_TOLERANCE_DIVISOR = 128;
 
   private final BatteryClasses classes;
   private final BitSet limitedOffsets = new BitSet();
   private final int[] removedCountByClass;
-  private final Object2IntLinkedOpenHashMap<Member> countByMember =
-      new Object2IntLinkedOpenHashMap<>();
-  private final EnergyHistogram histogram = new EnergyHistogram();
+  private final Long2ObjectLinkedOpenHashMap<Group> groupByKey =
+      new Long2ObjectLinkedOpenHashMap<>();
 
-  public LimitedRows(LimitedRegion region) {
-    classes = region.region().getClasses();
-    BatteryLimits limits = region.limits();
-    removedCountByClass = new int[limits.isEmpty() ? 0 : classes.getClassCount()];
-    for (int row = 0; row < limits.offsets().length; row++) {
-      int classIndex = classes.getClassIndex(limits.offsets()[row]);
+  /** Batteries with one destination and charge level, and with 0 W in the same columns. */
+  private static final class Group {
+    private final int destinationIndex;
+    private final int chargeLevel;
+    private final long[] sumWatts;
+    private final long[] minRates;
+    private final long[] maxRates;
+    private long capacityWattHours;
+    private long reserveWattHours;
+
+    Group(int destinationIndex, int chargeLevel, int columnCount) {
+      this.destinationIndex = destinationIndex;
+      this.chargeLevel = chargeLevel;
+      sumWatts = new long[columnCount];
+      minRates = new long[columnCount];
+      maxRates = new long[columnCount];
+      Arrays.fill(minRates, Long.MAX_VALUE);
+    }
+
+    void addBattery(Member member, int[] watts) {
+      capacityWattHours += member.capacityWattHours();
+      reserveWattHours += member.reserveWattHours();
+      for (int column = 0; column < watts.length; column++) {
+        long rate = watts[column] * EnergyHistogram.RATE_UNIT / member.capacityWattHours();
+        sumWatts[column] += watts[column];
+        minRates[column] = Math.min(minRates[column], rate);
+        maxRates[column] = Math.max(maxRates[column], rate);
+      }
+    }
+
+    /** Divides the capacity as a bucket of an {@link EnergyHistogram} does, for every column. */
+    void addRows(List<Row> rows) {
+      var cuts = new LongRBTreeSet(new long[] {capacityWattHours});
+      for (int column = 0; column < sumWatts.length; column++) {
+        if ((maxRates[column] - minRates[column]) * RATE_TOLERANCE_DIVISOR > maxRates[column]) {
+          cuts.add(
+              EnergyHistogram.findFastCapacity(
+                  sumWatts[column], capacityWattHours, minRates[column], maxRates[column]));
+        }
+      }
+      long from = 0;
+      for (long to : cuts.tailSet(1).toLongArray()) {
+        long[] watts = new long[sumWatts.length];
+        for (int column = 0; column < watts.length; column++) {
+          watts[column] = sumFastWatts(column, to) - sumFastWatts(column, from);
+        }
+        rows.add(
+            new Row(
+                LIMITED_GROUP_KEY,
+                chargeLevel,
+                to - from,
+                Proportions.scaleValue(reserveWattHours, to - from, capacityWattHours),
+                watts[0],
+                watts[1],
+                Arrays.copyOfRange(watts, 2, watts.length)));
+        from = to;
+      }
+    }
+
+    private long sumFastWatts(int column, long wattHours) {
+      return EnergyHistogram.sumFastWatts(
+          sumWatts[column], capacityWattHours, minRates[column], maxRates[column], wattHours);
+    }
+  }
+
+  /** The tiers are {@code tierLimits}, whose last must be the tightest. */
+  public LimitedRows(Region region, List<BatteryLimits> tierLimits) {
+    classes = region.getClasses();
+    var tightest = new LimitedRegion(region, tierLimits.getLast());
+    int[] offsets = tightest.limits().offsets();
+    removedCountByClass = new int[offsets.length == 0 ? 0 : classes.getClassCount()];
+    int[] watts = new int[2 * tierLimits.size()];
+    for (int row = 0; row < offsets.length; row++) {
+      int classIndex = classes.getClassIndex(offsets[row]);
       if (classIndex == BatteryClasses.NO_CAPACITY) {
         continue;
       }
       Member member = classes.describeMember(classIndex);
-      Member limited =
-          limitMember(
-              member,
-              Math.min(member.exportWatts(), limits.exportWatts()[row]),
-              Math.min(member.importWatts(), limits.importWatts()[row]),
-              region.computeReserveLevel(row));
-      if (!limited.equals(member)) {
-        limitedOffsets.set(limits.offsets()[row]);
+      int reserveLevel = tightest.computeReserveLevel(row);
+      if (reserveLevel > 0
+          || tightest.limits().exportWatts()[row] < member.exportWatts()
+          || tightest.limits().importWatts()[row] < member.importWatts()) {
+        limitedOffsets.set(offsets[row]);
         removedCountByClass[classIndex]++;
-        if (limited.exportWatts() > 0 || limited.importWatts() > 0) {
-          limited.addTo(histogram, 1);
-          if (countByMember.size() <= MAX_EXACT_ROW_COUNT) {
-            countByMember.addTo(limited, 1);
-          }
-        }
+        addBattery(
+            reserveLevel == 0 ? member : deductReserve(member, reserveLevel),
+            tierLimits,
+            row,
+            watts);
       }
     }
+  }
+
+  /** {@code watts} is a buffer with a value for each column. */
+  private void addBattery(Member member, List<BatteryLimits> tierLimits, int row, int[] watts) {
+    long key =
+        (long) member.destinationIndex() * RegionAvailability.CHARGE_LEVEL_COUNT
+            + member.chargeLevel();
+    for (int column = 0; column < watts.length; column++) {
+      BatteryLimits limits = tierLimits.get(column / 2);
+      boolean isExport = column % 2 == 0;
+      watts[column] = isExport ? member.exportWatts() : member.importWatts();
+      if (!limits.isEmpty()) {
+        watts[column] =
+            Math.min(watts[column], (isExport ? limits.exportWatts() : limits.importWatts())[row]);
+      }
+      key = 2 * key + Integer.signum(watts[column]);
+    }
+    Group group = groupByKey.get(key);
+    if (group == null) {
+      group = new Group(member.destinationIndex(), member.chargeLevel(), watts.length);
+      groupByKey.put(key, group);
+    }
+    group.addBattery(member, watts);
   }
 
   /** See {@link BatteryClasses#listRows}. */
@@ -65,23 +155,9 @@ public final class LimitedRows {
     }
     List<Row> rows =
         new ArrayList<>(classes.listRowsWithout(removedCountByClass, destinationFilter));
-    if (countByMember.size() <= MAX_EXACT_ROW_COUNT) {
-      countByMember.forEach(
-          (member, count) -> {
-            if (destinationFilter.test(member.destinationIndex())) {
-              rows.add(member.createRow(LIMITED_GROUP_KEY, count));
-            }
-          });
-    } else {
-      for (Row row : histogram.listRows(destinationFilter)) {
-        rows.add(
-            new Row(
-                LIMITED_GROUP_KEY,
-                row.chargeLevel(),
-                row.capacityWattHours(),
-                row.reserveWattHours(),
-                row.exportLimitWatts(),
-                row.importLimitWatts()));
+    for (Group group : groupByKey.values()) {
+      if (destinationFilter.test(group.destinationIndex)) {
+        group.addRows(rows);
       }
     }
     return rows;
@@ -96,13 +172,12 @@ public final class LimitedRows {
    * A battery with a reserve stands as a smaller one, whose levels divide the energy above the
    * reserve into one part more, so that rounding overstates neither direction.
    */
-  private static Member limitMember(
-      Member member, int exportWatts, int importWatts, int reserveLevel) {
+  private static Member deductReserve(Member member, int reserveLevel) {
     int level = member.chargeLevel();
     int wattHours = member.capacityWattHours();
     int remainingLevelCount = USABLE_LEVEL_COUNT - reserveLevel;
-    boolean canExport = reserveLevel == 0 || (level > reserveLevel && remainingLevelCount > 0);
-    if (reserveLevel > 0 && canExport) {
+    boolean canExport = level > reserveLevel && remainingLevelCount > 0;
+    if (canExport) {
       level =
           Math.min(
               Math.max(level, USABLE_LEVEL_COUNT + 1),
@@ -115,7 +190,7 @@ public final class LimitedRows {
         level,
         wattHours,
         member.reserveWattHours(),
-        canExport ? exportWatts : 0,
-        importWatts);
+        canExport ? member.exportWatts() : 0,
+        member.importWatts());
   }
 }

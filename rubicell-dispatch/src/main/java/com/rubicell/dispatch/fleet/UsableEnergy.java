@@ -14,8 +14,10 @@ public final class UsableEnergy {
   private static final int LAST_LEVEL = RegionAvailability.CHARGE_LEVEL_COUNT - 1;
   private static final long JOULES_PER_WATT_HOUR = 3600;
 
-  // By direction and row. Negative energy must move the other way before any is usable.
+  /** By {@link Flow.Rows#getColumn} and row. */
   private final long[][] limitWatts;
+
+  /** By direction and row. Negative energy must move the other way before any is usable. */
   private final long[][] joules;
 
   /** The energy of one charge level, by row. */
@@ -24,7 +26,7 @@ public final class UsableEnergy {
   /** Losses become room at the next export, so that consecutive imports cannot use them. */
   private final long[] lostJoules;
 
-  /** By direction, the sum of the limits before each row. */
+  /** By column, the sum of the limits before each row. */
   private final long[][] cumulativeWatts;
 
   private final WaterFilling filling = new WaterFilling();
@@ -39,11 +41,11 @@ public final class UsableEnergy {
   }
 
   /** {@code overrun} is divided among the rows at the first and the last charge level. */
-  public static UsableEnergy createFromRows(List<Row> rows, ChargeOverrun overrun) {
+  public static UsableEnergy createFromRows(List<Row> rows, int tierCount, ChargeOverrun overrun) {
     var energy =
         new UsableEnergy(
-            new long[2][rows.size()],
-            new long[2][rows.size() + 1],
+            new long[2 * tierCount][rows.size()],
+            new long[2 * tierCount][rows.size() + 1],
             new long[rows.size()],
             new long[2][rows.size()]);
     long reserveWattHours = 0;
@@ -55,12 +57,15 @@ public final class UsableEnergy {
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);
       energy.levelJoules[i] = -computeJoules(Direction.EXPORT, 0, row.capacityWattHours());
-      energy.limitWatts[0][i] = row.exportLimitWatts();
-      energy.limitWatts[1][i] = row.importLimitWatts();
+
       for (Direction direction : Direction.values()) {
         int index = direction.ordinal();
-        energy.cumulativeWatts[index][i + 1] =
-            energy.cumulativeWatts[index][i] + energy.limitWatts[index][i];
+        for (int tier = 0; tier < tierCount; tier++) {
+          int column = 2 * tier + index;
+          energy.limitWatts[column][i] = row.getLimitWatts(tier, direction);
+          energy.cumulativeWatts[column][i + 1] =
+              energy.cumulativeWatts[column][i] + energy.limitWatts[column][i];
+        }
         energy.joules[index][i] =
             computeJoules(direction, row.chargeLevel(), row.capacityWattHours());
       }
@@ -107,8 +112,8 @@ public final class UsableEnergy {
   }
 
   public long sumLimitWatts(Direction direction, Flow.Rows rows) {
-    return cumulativeWatts[direction.ordinal()][rows.end()]
-        - cumulativeWatts[direction.ordinal()][rows.first()];
+    return cumulativeWatts[rows.getColumn(direction)][rows.end()]
+        - cumulativeWatts[rows.getColumn(direction)][rows.first()];
   }
 
   int getRowCount() {
@@ -142,14 +147,14 @@ public final class UsableEnergy {
   /** A released battery also uses the last charge level, which no setpoint does. */
   void followBaseline(Flow flow, int row) {
     int index = flow.direction().ordinal();
-    if (row >= flow.rows().first() && row < flow.rows().end() && limitWatts[index][row] > 0) {
+    if (row >= flow.rows().first() && row < flow.rows().end() && getLimitWatts(flow)[row] > 0) {
       long share =
           Math.clamp(
               joules[index][row] + levelJoules[row],
               0,
               Proportions.scaleUp(
                   flow.joules() - flow.excessJoules(),
-                  limitWatts[index][row],
+                  getLimitWatts(flow)[row],
                   sumLimitWatts(flow.direction(), flow.rows())));
       if (flow.kind() == Flow.Kind.IMPORTED_BASELINE) {
         moveShare(flow.direction(), row, share);
@@ -188,7 +193,7 @@ public final class UsableEnergy {
   long computeMaxJoules(Flow flow, int row) {
     return row < flow.rows().first() || row >= flow.rows().end()
         ? 0
-        : multiplyByMillis(limitWatts[flow.direction().ordinal()][row], flow.durationMillis());
+        : multiplyByMillis(getLimitWatts(flow)[row], flow.durationMillis());
   }
 
   /** Deducts from each row the most that any split of {@code flow} takes. */
@@ -201,8 +206,12 @@ public final class UsableEnergy {
   private long[] divideEnergy(Flow flow, long requiredJoules, long millis) {
     int index = flow.direction().ordinal();
     long[] shares = computeMaxShares(flow, millis);
-    filling.reduceShares(shares, requiredJoules, joules[index], limitWatts[index]);
+    filling.reduceShares(shares, requiredJoules, joules[index], getLimitWatts(flow));
     return shares;
+  }
+
+  private long[] getLimitWatts(Flow flow) {
+    return limitWatts[flow.rows().getColumn(flow.direction())];
   }
 
   private static long multiplyByMillis(long watts, long millis) {
@@ -210,7 +219,7 @@ public final class UsableEnergy {
   }
 
   private long[] computeMaxShares(Flow flow, long millis) {
-    long[] watts = limitWatts[flow.direction().ordinal()];
+    long[] watts = getLimitWatts(flow);
     long[] usableJoules = joules[flow.direction().ordinal()];
     long[] shares = new long[watts.length];
     for (int i = flow.rows().first(); i < flow.rows().end(); i++) {

@@ -58,7 +58,7 @@ public final class ZoneTable {
 
   /** Returns the zone's batteries, including retired ones, in no specified order. */
   public IntStream streamBatteryIndexes(String zoneId) {
-    return batteryIndexesByNumber.get(numberByZoneId.getOrDefault(zoneId, 0)).intStream();
+    return batteryIndexesByNumber.get(findNumber(zoneId)).intStream();
   }
 
   public void applyChange(ZoneChange change) {
@@ -80,7 +80,13 @@ public final class ZoneTable {
         number -> batteryIndexesByNumber.get(number).removeIf(index -> getNumber(index) != number));
   }
 
-  private int getNumber(int batteryIndex) {
+  /** Returns the zone's number, or 0 if it does not exist. */
+  public int findNumber(String zoneId) {
+    return numberByZoneId.getOrDefault(zoneId, 0);
+  }
+
+  /** Returns the number of the battery's zone, or 0. */
+  public int getNumber(int batteryIndex) {
     return batteryIndex < numberByBatteryIndex.length ? numberByBatteryIndex[batteryIndex] : 0;
   }
 

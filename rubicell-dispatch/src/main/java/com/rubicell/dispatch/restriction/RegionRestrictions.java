@@ -3,7 +3,9 @@ package com.rubicell.dispatch.restriction;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.ZoneTable;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.ZoneShares;
@@ -13,12 +15,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +38,16 @@ public final class RegionRestrictions {
   static final long TIMING_MARGIN_MILLIS = 1_000;
 
   /** Enough for the present, a split's duration, and the region's bookings. */
-  private static final int MAX_CACHED_COUNT = 6;
+  private static final int MAX_CACHED_COUNT = 10;
+
+  /** Each tier adds rows to a projection. */
+  private static final int MAX_TIER_COUNT = 6;
 
   private final int regionIndex;
   private final int offsetCount;
   private final IntArrayList offsetByRow = new IntArrayList();
   private final Map<String, Zone> zoneById = new TreeMap<>();
-  private final Set<String> allZoneIds;
+  private final BitSet zoneNumbers = new BitSet();
   private final List<Target> targets = new ArrayList<>();
 
   /** The distinct spans of {@link #targets}, which are usually far fewer. */
@@ -73,30 +80,33 @@ public final class RegionRestrictions {
     this.regionIndex = regionIndex;
     Region region = fleet.getRegion(regionIndex);
     offsetCount = region.getOffsetCount();
-    // Zone ids are shared instances with a cached hash.
     Map<String, IntArrayList> rowsByZoneId = new LinkedHashMap<>();
     Map<RestrictionLedger.Node, IntArrayList> rowsByNode = new LinkedHashMap<>();
-    Map<String, Boolean> isRestrictedByZoneId = new LinkedHashMap<>();
+    ZoneTable zones = fleet.getZones();
+    var restrictedZoneNumbers = new BitSet();
     for (int offset = 0; offset < offsetCount; offset++) {
       if (region.getVacatedOffsets().get(offset)) {
         continue;
       }
       int batteryIndex = fleet.getBatteryIndex(regionIndex, offset);
-      String zoneId = fleet.getZones().getZoneId(batteryIndex);
-      List<RestrictionLedger.Node> nodes = ledger.getBatteryNodes(batteryIndex);
-      boolean hasZoneRestriction =
-          isRestrictedByZoneId.computeIfAbsent(zoneId, id -> !ledger.getZoneNodes(id).isEmpty());
-      if (hasZoneRestriction) {
-        rowsByZoneId.computeIfAbsent(zoneId, _ -> new IntArrayList()).add(offsetByRow.size());
+      int zoneNumber = zones.getNumber(batteryIndex);
+      if (!zoneNumbers.get(zoneNumber)) {
+        zoneNumbers.set(zoneNumber);
+        restrictedZoneNumbers.set(
+            zoneNumber, !ledger.getZoneNodes(zones.getZoneId(batteryIndex)).isEmpty());
       }
-      if (hasZoneRestriction || !nodes.isEmpty()) {
-        nodes.forEach(
-            node ->
-                rowsByNode.computeIfAbsent(node, _ -> new IntArrayList(1)).add(offsetByRow.size()));
+      int row = offsetByRow.size();
+      if (restrictedZoneNumbers.get(zoneNumber)) {
+        rowsByZoneId
+            .computeIfAbsent(zones.getZoneId(batteryIndex), _ -> new IntArrayList())
+            .add(row);
+      }
+      List<RestrictionLedger.Node> nodes = ledger.getBatteryNodes(batteryIndex);
+      if (restrictedZoneNumbers.get(zoneNumber) || !nodes.isEmpty()) {
+        nodes.forEach(node -> rowsByNode.computeIfAbsent(node, _ -> new IntArrayList(1)).add(row));
         offsetByRow.add(offset);
       }
     }
-    allZoneIds = isRestrictedByZoneId.keySet();
     rowsByNode.forEach((node, rows) -> targets.add(new Target(node, rows.toIntArray(), null)));
     rowsByZoneId.forEach((zoneId, rows) -> addZone(ledger, fleet, zoneId, rows));
     spans =
@@ -134,8 +144,8 @@ public final class RegionRestrictions {
   }
 
   /** Returns whether any of the region's batteries is in the zone, restricted or not. */
-  boolean hasZone(String zoneId) {
-    return allZoneIds.contains(zoneId);
+  boolean hasZone(int zoneNumber) {
+    return zoneNumbers.get(zoneNumber);
   }
 
   /** Returns the zones that have a power limit after {@code timeMillis}. */
@@ -164,28 +174,66 @@ public final class RegionRestrictions {
   }
 
   BatteryLimits getSetpointLimits(Span span) {
-    return getLimits(
-        List.of(new Span(span.startMillis(), span.endMillis() + TIMING_MARGIN_MILLIS)));
+    return getLimits(new Span(span.startMillis(), span.endMillis() + TIMING_MARGIN_MILLIS));
   }
 
-  /** Returns the same object for as long as the same restrictions overlap {@code windows}. */
-  BatteryLimits getLimits(List<Span> windows) {
-    var overlappingSpans = new BitSet();
+  BatteryLimits getLimits(Span window) {
+    return getLimits(findOverlaps(window, window.startMillis()));
+  }
+
+  /**
+   * Returns tiers for the parts of {@code windows} from {@code timeMillis} on. The first windows
+   * get their own limits, and any beyond {@link #MAX_TIER_COUNT} the tightest of all.
+   */
+  LimitTiers getTiers(List<Span> windows, long timeMillis) {
+    var allOverlaps = new BitSet();
+    List<BitSet> overlapsByTier = new ArrayList<>(List.of(new BitSet()));
     for (Span window : windows) {
-      for (int i = 0; i < spans.size() && spans.get(i).startMillis() < window.endMillis(); i++) {
-        if (window.startMillis() < spans.get(i).endMillis()) {
-          overlappingSpans.set(i);
-        }
+      BitSet overlaps = findOverlaps(window, timeMillis);
+      allOverlaps.or(overlaps);
+      if (overlapsByTier.size() < MAX_TIER_COUNT - 1 && !overlapsByTier.contains(overlaps)) {
+        overlapsByTier.add(overlaps);
       }
     }
-    if (overlappingSpans.isEmpty()) {
+    overlapsByTier.remove(allOverlaps);
+    overlapsByTier.add(allOverlaps);
+    return new LimitTiers(
+        overlapsByTier.stream().map(this::getLimits).toList(),
+        window ->
+            Math.floorMod(
+                overlapsByTier.indexOf(findOverlaps(window, timeMillis)), overlapsByTier.size()));
+  }
+
+  /**
+   * Returns the indexes of the {@link #spans} that overlap {@code window} after {@code timeMillis}.
+   */
+  private BitSet findOverlaps(Span window, long timeMillis) {
+    var overlaps = new BitSet();
+    long startMillis = Math.max(timeMillis, window.startMillis());
+    for (int i = 0;
+        i < spans.size() && Math.max(startMillis, spans.get(i).startMillis()) < window.endMillis();
+        i++) {
+      if (startMillis < spans.get(i).endMillis()) {
+        overlaps.set(i);
+      }
+    }
+    return overlaps;
+  }
+
+  /** Returns the same object for the same {@code overlaps}, for as long as it is in use. */
+  private BatteryLimits getLimits(BitSet overlaps) {
+    if (overlaps.isEmpty()) {
       return BatteryLimits.NONE;
     }
-    BatteryLimits limits = limitsBySpans.remove(overlappingSpans);
+    BatteryLimits limits = limitsBySpans.remove(overlaps);
     if (limits == null) {
-      limits = computeLimits(stored -> windows.stream().anyMatch(stored::overlaps), true);
+      Set<Span> selected =
+          overlaps.stream()
+              .mapToObj(spans::get)
+              .collect(Collectors.toCollection(LinkedHashSet::new));
+      limits = computeLimits(selected::contains, /* usesShares= */ true);
     }
-    limitsBySpans.put(overlappingSpans, limits);
+    limitsBySpans.put(overlaps, limits);
     if (limitsBySpans.size() > MAX_CACHED_COUNT) {
       limitsBySpans.remove(limitsBySpans.keySet().iterator().next());
     }
@@ -194,7 +242,9 @@ public final class RegionRestrictions {
 
   /** Returns the limits during {@code span}, as if no zone had a power limit. */
   BatteryLimits computeBatteryLimits(Span span) {
-    return computeLimits(stored -> stored.overlaps(span), false);
+    return computeLimits(
+        other -> other.startMillis() < span.endMillis() && span.startMillis() < other.endMillis(),
+        /* usesShares= */ false);
   }
 
   /** Returns the share of each of the zone's batteries. */
@@ -213,7 +263,7 @@ public final class RegionRestrictions {
     return result;
   }
 
-  private BatteryLimits computeLimits(Predicate<StoredRestriction> filter, boolean usesShares) {
+  private BatteryLimits computeLimits(Predicate<Span> filter, boolean usesShares) {
     int rowCount = offsetByRow.size();
     var limits =
         new BatteryLimits(
@@ -225,7 +275,7 @@ public final class RegionRestrictions {
     Arrays.fill(limits.exportWatts(), BatteryLimits.UNLIMITED);
     Arrays.fill(limits.importWatts(), BatteryLimits.UNLIMITED);
     for (Target target : targets) {
-      if (!target.getSpan().isEmpty() && filter.test(target.node().stored)) {
+      if (!target.getSpan().isEmpty() && filter.test(target.getSpan())) {
         applyTarget(limits, target, usesShares);
       }
     }

@@ -33,6 +33,10 @@ public final class RestrictionEnforcer {
   private static final int TICKS_PER_CYCLE = 10;
 
   private static final int BATTERIES_PER_TIME_SLICE = 60_000;
+
+  /** Examining the share of a battery takes as long as verifying the setpoints of this many. */
+  private static final long EXAMINATION_COST_FACTOR = 10;
+
   private static final long SHARE_INTERVAL_MILLIS = 2_000;
 
   /** Monotonic clocks differ in rate by at most one part in this many. */
@@ -86,6 +90,9 @@ public final class RestrictionEnforcer {
     private long entryIndex = 1;
     private boolean isVerified;
     private long leaseEndNanos;
+
+    /** Null until an examination has found the shares to be good. */
+    private @Nullable ZoneSample sample;
   }
 
   /** The work towards the guarantee of the restrictions up to {@code lastIndex}. */
@@ -226,6 +233,7 @@ public final class RestrictionEnforcer {
 
   private void updateShares(
       int regionIndex, RegionProgress progress, List<Zone> zones, long timeMillis) {
+    Region region = state.getFleet().getRegion(regionIndex);
     var planner = new SharePlanner(state, regionIndex, timeMillis);
     for (Zone zone : zones) {
       Loan loan = loanByZoneId.computeIfAbsent(zone.zoneId(), _ -> new Loan());
@@ -240,14 +248,19 @@ public final class RestrictionEnforcer {
                   && monotonicClock.getAsLong() - loan.leaseEndNanos >= 0
                   && log.admitsRecurringEntries()
               : loan.entryIndex <= log.getAppliedIndex();
-      if (canChange && log.canUseReserve()) {
-        slicedBatteryCount += 4L * zone.offsets().length;
+      if (canChange
+          && log.canUseReserve()
+          && (loan.sample == null
+              || loan.sample.isOutdated(zone, region, progress.presentLimits, timeMillis))) {
+        slicedBatteryCount += EXAMINATION_COST_FACTOR * zone.offsets().length;
+        loan.sample = ZoneSample.createSample(zone, region, progress.presentLimits, timeMillis);
         planner
             .proposeShares(zone)
             .ifPresent(
                 shares -> {
                   loan.entryIndex = log.appendEntry(shares, timeMillis);
                   loan.isVerified = false;
+                  loan.sample = null;
                 });
       }
     }

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.restriction;
 
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,11 @@ public final class RestrictionLedger {
   private final Int2ObjectOpenHashMap<List<Node>> nodesByBatteryIndex =
       new Int2ObjectOpenHashMap<>();
 
+  /**
+   * Includes the keys of {@link #nodesByBatteryIndex}. It saves a cache miss for each other one.
+   */
+  private final BitSet namedBatteries = new BitSet();
+
   /** The restrictions that name a battery whose enrolment a restore has lost. */
   private final Map<String, List<Node>> nodesByUnknownBatteryId = new TreeMap<>();
 
@@ -49,11 +56,12 @@ public final class RestrictionLedger {
 
   private final Map<String, ZoneShares> sharesByZoneId = new TreeMap<>();
 
-  /** Derived on demand, so that only a leader has any. */
+  /** Derived on demand. It is not replicated state. */
   private final Map<Integer, RegionRestrictions> restrictionsByRegion = new TreeMap<>();
 
   private long byteCount;
   private int reserveCount;
+  private int nextRegionIndex;
 
   /** The present value of one restriction, which all indexes share. */
   static final class Node {
@@ -125,7 +133,9 @@ public final class RestrictionLedger {
   }
 
   List<Node> getBatteryNodes(int batteryIndex) {
-    return nodesByBatteryIndex.getOrDefault(batteryIndex, List.of());
+    return namedBatteries.get(batteryIndex)
+        ? nodesByBatteryIndex.getOrDefault(batteryIndex, List.of())
+        : List.of();
   }
 
   /** Returns an object that is replaced whenever the region's restrictions may have changed. */
@@ -144,9 +154,16 @@ public final class RestrictionLedger {
     return isEmpty() ? BatteryLimits.NONE : getRegion(regionIndex).getSetpointLimits(span);
   }
 
-  /** Returns the tightest limits during any of {@code spans}. */
-  public BatteryLimits getLimits(int regionIndex, Stream<Span> spans) {
-    return isEmpty() ? BatteryLimits.NONE : getRegion(regionIndex).getLimits(spans.toList());
+  /** Returns the tightest limits during {@code span}. */
+  public BatteryLimits getLimits(int regionIndex, Span span) {
+    return isEmpty() ? BatteryLimits.NONE : getRegion(regionIndex).getLimits(span);
+  }
+
+  /** See {@link RegionRestrictions#getTiers}. */
+  public LimitTiers getTiers(int regionIndex, Stream<Span> spans, long timeMillis) {
+    return isEmpty()
+        ? LimitTiers.NONE
+        : getRegion(regionIndex).getTiers(spans.toList(), timeMillis);
   }
 
   public void applyAddition(EntryHeader header, RestrictionAddition addition) {
@@ -203,7 +220,7 @@ public final class RestrictionLedger {
 
   public void applyShares(ZoneShares shares) {
     sharesByZoneId.put(shares.zoneId(), shares);
-    restrictionsByRegion.values().removeIf(region -> region.hasZone(shares.zoneId()));
+    invalidateZone(shares.zoneId());
   }
 
   /** Call it after batteries have changed zones. */
@@ -223,8 +240,15 @@ public final class RestrictionLedger {
     unknownNodes.forEach((batteryId, nodes) -> getOrCreateBatteryNodes(batteryId).addAll(nodes));
   }
 
-  /** Call it before each entry. */
-  public void removeExpired(long timeMillis) {
+  /**
+   * Call it before each entry. It also derives one region, so that a new leader's first
+   * instructions need not derive them all.
+   */
+  public void advanceTime(long timeMillis) {
+    if (!isEmpty() && fleet.getRegionCount() > 0) {
+      nextRegionIndex = (nextRegionIndex + 1) % fleet.getRegionCount();
+      getSetpointLimits(nextRegionIndex, new Span(timeMillis, timeMillis));
+    }
     for (int count = 0;
         count < MAX_EXPIRY_COUNT_PER_ENTRY
             && !nodesByEnd.isEmpty()
@@ -285,18 +309,25 @@ public final class RestrictionLedger {
 
   private List<Node> getOrCreateBatteryNodes(String batteryId) {
     int index = fleet.findBatteryIndex(batteryId);
-    return index < 0
-        ? nodesByUnknownBatteryId.computeIfAbsent(batteryId, _ -> new ArrayList<>(1))
-        : nodesByBatteryIndex.computeIfAbsent(index, _ -> new ArrayList<>(1));
+    if (index < 0) {
+      return nodesByUnknownBatteryId.computeIfAbsent(batteryId, _ -> new ArrayList<>(1));
+    }
+    namedBatteries.set(index);
+    return nodesByBatteryIndex.computeIfAbsent(index, _ -> new ArrayList<>(1));
   }
 
   private void invalidateRegions(Restriction restriction) {
     if (!restriction.zoneId().isEmpty()) {
-      restrictionsByRegion.values().removeIf(region -> region.hasZone(restriction.zoneId()));
+      invalidateZone(restriction.zoneId());
     }
     for (int i = 0; i < restriction.batteryIds().size() && !restrictionsByRegion.isEmpty(); i++) {
       invalidateRegion(fleet.findBatteryIndex(restriction.batteryIds().get(i)));
     }
+  }
+
+  private void invalidateZone(String zoneId) {
+    int number = fleet.getZones().findNumber(zoneId);
+    restrictionsByRegion.values().removeIf(region -> region.hasZone(number));
   }
 
   private void invalidateRegion(int batteryIndex) {

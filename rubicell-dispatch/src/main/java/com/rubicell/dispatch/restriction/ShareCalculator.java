@@ -5,6 +5,7 @@ import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.model.dispatch.ZoneShares;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -31,15 +32,16 @@ record ShareCalculator(int limitWatts, long[] powerWatts, long[] joules, long[] 
    * takes from a battery is given to another in a later step.
    *
    * @param freeShare the part of the limit that no battery can still be using
-   * @param setpointWatts a share is never lowered below the setpoint that uses it
+   * @param setpointSource a share is never lowered below the setpoint that uses it
    */
-  long[] computeNextShares(long[] shares, long freeShare, long[] setpointWatts) {
+  long[] computeNextShares(long[] shares, long freeShare, Supplier<long[]> setpointSource) {
     long[] demandWatts = computeDemand();
     if (freeShare < ZoneShares.WHOLE / MIN_POWER_GAIN_DIVISOR
         && !hasGain(shares, powerWatts, MIN_POWER_GAIN_DIVISOR)
         && !hasGain(shares, demandWatts, MIN_ENERGY_GAIN_DIVISOR)) {
       return shares;
     }
+    long[] setpointWatts = setpointSource.get();
     long[] targetWatts = computeTargets(demandWatts);
     long[] nextShares = new long[shares.length];
     long[] deficits = new long[shares.length];

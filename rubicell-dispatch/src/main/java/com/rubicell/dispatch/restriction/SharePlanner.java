@@ -48,7 +48,10 @@ final class SharePlanner {
     if (present != null && present.regionIndex() != regionIndex) {
       // A zone has two regions only until its planned moves take effect. Empty shares make the
       // new region wait for the leases of the former one.
-      return state.getRestrictions().getRegion(present.regionIndex()).hasZone(zone.zoneId())
+      return state
+              .getRestrictions()
+              .getRegion(present.regionIndex())
+              .hasZone(state.getFleet().getZones().findNumber(zone.zoneId()))
           ? Optional.empty()
           : Optional.of(
               new ZoneShares(zone.zoneId(), regionIndex, new int[0], new long[0], new long[0]));
@@ -108,13 +111,13 @@ final class SharePlanner {
               mapOffsets(zone, offset -> region.getUsableJoules(offset, direction)),
               ratedWatts);
     }
-    int[] presentSetpoints = setpoints.computeIfAbsent(direction, this::decodePeakSetpoints);
     return calculator.computeNextShares(
         shares,
         freeShare,
-        mapOffsets(
-            zone,
-            offset -> offset < presentSetpoints.length ? Math.abs(presentSetpoints[offset]) : 0));
+        () -> {
+          int[] watts = setpoints.computeIfAbsent(direction, this::decodePeakSetpoints);
+          return mapOffsets(zone, offset -> offset < watts.length ? Math.abs(watts[offset]) : 0);
+        });
   }
 
   /** Returns the lowest limit above 0 W that is in force or near, or else the next. */

@@ -4,7 +4,6 @@ import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.request.RestrictionSummary;
 import com.rubicell.model.dispatch.Restriction;
-import com.rubicell.model.dispatch.Span;
 import java.util.List;
 import java.util.Optional;
 
@@ -62,10 +61,6 @@ public record StoredRestriction(
 
   String getId() {
     return restriction.restrictionId();
-  }
-
-  boolean overlaps(Span span) {
-    return startMillis < span.endMillis() && span.startMillis() < endMillis;
   }
 
   int getLimitWatts(Direction direction) {

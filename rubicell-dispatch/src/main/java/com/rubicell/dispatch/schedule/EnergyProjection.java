@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.schedule;
 
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
+import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.ChargeEstimate;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.EnergyHistogram;
@@ -8,7 +9,7 @@ import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
 import com.rubicell.dispatch.fleet.EnergyPlan;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Flow;
-import com.rubicell.dispatch.fleet.LimitedRegion;
+import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.dispatch.fleet.LimitedRows;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
@@ -43,6 +44,7 @@ public final class EnergyProjection {
 
   private final RegionBaseline baseline;
   private final Region region;
+  private final LimitTiers tiers;
   private final LimitedRows limitedRows;
   private final List<Row> rows;
   private final Schedule schedule;
@@ -90,7 +92,7 @@ public final class EnergyProjection {
    */
   public EnergyProjection(
       Fleet fleet,
-      IntFunction<LimitedRegion> limitSource,
+      IntFunction<LimitTiers> limitSource,
       Schedule schedule,
       int regionIndex,
       ChargeOverrun overrun,
@@ -103,7 +105,8 @@ public final class EnergyProjection {
     this.transferMillis = transferMillis;
     this.timeMillis = timeMillis;
     region = fleet.getRegion(regionIndex);
-    limitedRows = new LimitedRows(limitSource.apply(regionIndex));
+    tiers = limitSource.apply(regionIndex);
+    limitedRows = new LimitedRows(region, tiers.limits());
     rows = limitedRows.listRows(destination -> destination != regionIndex);
     departingEnd = rows.size();
     rows.addAll(limitedRows.listRows(destination -> destination == regionIndex));
@@ -111,11 +114,13 @@ public final class EnergyProjection {
     Map<Integer, Flow.Rows> rowsBySource = new TreeMap<>();
     for (int sourceIndex : fleet.listSourceIndexes(regionIndex)) {
       int firstRow = rows.size();
-      rows.addAll(new LimitedRows(limitSource.apply(sourceIndex)).listRows(i -> i == regionIndex));
+      List<BatteryLimits> tightest = List.of(limitSource.apply(sourceIndex).limits().getLast());
+      rows.addAll(
+          new LimitedRows(fleet.getRegion(sourceIndex), tightest).listRows(i -> i == regionIndex));
       rowsBySource.put(sourceIndex, new Flow.Rows(firstRow, rows.size()));
     }
     arrivingEnd = rows.size();
-    presentEnergy = UsableEnergy.createFromRows(rows, overrun);
+    presentEnergy = UsableEnergy.createFromRows(rows, tiers.limits().size(), overrun);
     rowsBySource.forEach(
         (sourceIndex, sourceRows) ->
             deductAnySplit(presentEnergy, sourceIndex, transferMillis, sourceRows));
@@ -318,7 +323,8 @@ public final class EnergyProjection {
     for (int i = 0; i < levels.size(); i++) {
       Span span = levels.get(i).span();
       if (fromMillis < span.startMillis()) {
-        flows.addBaseline(baseline, i, new Span(fromMillis, span.startMillis()), selectRows(span));
+        flows.addBaseline(
+            baseline, i, new Span(fromMillis, span.startMillis()), selectRows(span, 0));
       }
       flows.addLevel(
           levels.get(i), i, new Span(timeMillis, Span.INFINITE_MILLIS), selectRows(span));
@@ -327,10 +333,15 @@ public final class EnergyProjection {
     return flows.getFlows();
   }
 
-  /** A battery that leaves or arrives during a span does not count for it. */
   private Flow.Rows selectRows(Span span) {
+    return selectRows(span, tiers.tierSource().applyAsInt(span));
+  }
+
+  /** A battery that leaves or arrives during a span does not count for it. */
+  private Flow.Rows selectRows(Span span, int tier) {
     return new Flow.Rows(
         span.endMillis() <= transferMillis ? 0 : departingEnd,
-        span.startMillis() >= transferMillis ? arrivingEnd : stayingEnd);
+        span.startMillis() >= transferMillis ? arrivingEnd : stayingEnd,
+        tier);
   }
 }

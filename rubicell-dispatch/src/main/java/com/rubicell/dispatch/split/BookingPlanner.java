@@ -4,6 +4,7 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
@@ -50,7 +51,7 @@ public final class BookingPlanner {
   private final Map<ProjectionKey, EnergyProjection> projectionByRegion = new LinkedHashMap<>();
 
   /** Limits are compared by identity. */
-  private record ProjectionKey(int regionIndex, BatteryLimits limits) {}
+  private record ProjectionKey(int regionIndex, List<BatteryLimits> limits) {}
 
   public BookingPlanner(
       DispatchState state, Schedule schedule, RegionConditions conditions, long timeMillis) {
@@ -84,28 +85,20 @@ public final class BookingPlanner {
 
   /** Returns a projection that also allows for the restrictions during {@code newSpan}. */
   private EnergyProjection getProjection(int regionIndex, Span newSpan) {
-    IntFunction<LimitedRegion> limitSource =
+    IntFunction<LimitTiers> limitSource =
         index ->
-            new LimitedRegion(
-                fleet.getRegion(index),
-                restrictions.getLimits(
-                    index,
-                    Stream.concat(
-                        Stream.of(newSpan),
-                        schedule.getLevels(regionIndex).stream()
-                            .map(Level::span)
-                            .filter(span -> span.endMillis() > timeMillis)
-                            .map(
-                                span ->
-                                    new Span(
-                                        Math.max(timeMillis, span.startMillis()),
-                                        span.endMillis())))));
+            restrictions.getTiers(
+                index,
+                Stream.concat(
+                    Stream.of(newSpan), schedule.getLevels(regionIndex).stream().map(Level::span)),
+                timeMillis);
+    LimitTiers tiers = limitSource.apply(regionIndex);
     return projectionByRegion.computeIfAbsent(
-        new ProjectionKey(regionIndex, limitSource.apply(regionIndex).limits()),
+        new ProjectionKey(regionIndex, tiers.limits()),
         _ ->
             new EnergyProjection(
                 fleet,
-                limitSource,
+                index -> index == regionIndex ? tiers : limitSource.apply(index),
                 schedule,
                 regionIndex,
                 conditions.sumChargeOverrun(regionIndex),
@@ -143,7 +136,7 @@ public final class BookingPlanner {
     var region =
         new LimitedRegion(
             fleet.getRegion(regionIndex),
-            restrictions.getLimits(regionIndex, Stream.of(new Span(startMillis, startMillis + 1))));
+            restrictions.getLimits(regionIndex, new Span(startMillis, startMillis + 1)));
     int uncontrolledCount = reportingCount - region.countAvailable();
     if (uncontrolledCount <= 0) {
       return watts;
@@ -201,7 +194,7 @@ public final class BookingPlanner {
         Arrays.stream(regionIndexes).mapToObj(index -> getProjection(index, span)).toList();
     List<BatteryLimits> limits =
         Arrays.stream(regionIndexes)
-            .mapToObj(index -> restrictions.getLimits(index, Stream.of(span)))
+            .mapToObj(index -> restrictions.getLimits(index, span))
             .toList();
     long[][] levelWatts = new long[regionIndexes.length][profile.watts().length];
     Optional<Splitter.Infeasible> infeasible =

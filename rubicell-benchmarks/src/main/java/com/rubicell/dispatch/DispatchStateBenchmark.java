@@ -73,7 +73,8 @@ public final class DispatchStateBenchmark {
             LongStream.rangeClosed(1, 8)
                 .map(factor -> factor * 234 * fleet.getBatteryCount())
                 .toArray()));
-    measureStress(state);
+    measureStress(state, 0);
+    measureStress(state, 400);
     measureBookings(state, 200, /* reverses= */ false);
     measureBookings(state, 1_500, /* reverses= */ true);
     measureAvailability(fleet);
@@ -148,25 +149,38 @@ public final class DispatchStateBenchmark {
         8.0 * columns.stream().mapToLong(column -> column.length).sum() / setpointCount);
   }
 
-  /** Times splits that start from the previous one's setpoints, as in a stress event. */
-  private static void measureStress(DispatchState state) {
-    var splitter = createSplitter(state, ParallelLoop.SEQUENTIAL);
+  /**
+   * Times splits that start from the previous one's setpoints, as in a stress event. A released
+   * battery outputs {@code homeWatts}.
+   */
+  private static void measureStress(DispatchState state, int homeWatts) {
+    System.out.println("Homes of " + homeWatts + " W:");
+    var splitter =
+        new Splitter(
+            state,
+            PARALLEL,
+            (index, _, _) ->
+                new Correction(0, (long) homeWatts * state.getBatteryCount(index), homeWatts),
+            _ -> createPlanner(state, state.getSchedule()));
     var random = new SplittableRandom(1);
+    Function<int[], Splitter.Result> split =
+        indexes ->
+            splitter.splitInstruction(
+                indexes,
+                Profile.createConstant(
+                    0,
+                    300_000,
+                    random.nextLong(-1_500, 1_500)
+                        * Arrays.stream(indexes).map(state::getBatteryCount).sum()));
     measureOperation(
         "100 regional splits in a burst",
-        40,
+        2 * regionCount,
         () ->
-            IntStream.range(0, 100)
-                .mapToObj(
-                    index ->
-                        splitter.splitInstruction(
-                            new int[] {index % regionCount},
-                            Profile.createConstant(
-                                0,
-                                300_000,
-                                random.nextLong(-1_500, 1_500)
-                                    * state.getBatteryCount(index % regionCount))))
-                .toList());
+            random.ints(100, 0, regionCount).mapToObj(i -> split.apply(new int[] {i})).toList());
+    measureOperation(
+        "fleet-wide split, parallel",
+        100,
+        () -> split.apply(IntStream.range(0, regionCount).toArray()));
   }
 
   /**

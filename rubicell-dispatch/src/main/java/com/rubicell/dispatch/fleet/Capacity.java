@@ -43,6 +43,19 @@ public record Capacity(
     return offsets;
   }
 
+  /** Returns the offsets that have capacity here or in {@code other}. */
+  public BitSet findUsableOffsets(Capacity other) {
+    long[] words = new long[Math.ceilDiv(offsetCount, Long.SIZE)];
+    for (int word = 0; word < words.length; word++) {
+      long bits = 0;
+      for (int i = Math.min(offsetCount, (word + 1) * Long.SIZE) - 1; i >= word * Long.SIZE; i--) {
+        bits = (bits << 1) | (-(getWatts(i) | other.getWatts(i)) >>> 31);
+      }
+      words[word] = bits;
+    }
+    return BitSet.valueOf(words);
+  }
+
   /** Returns a copy in which the distinct {@code offsets} have no capacity. */
   public Capacity removeOffsets(int[] offsets) {
     int[] classes = Arrays.copyOf(classByOffset, offsetCount);
@@ -131,13 +144,12 @@ public record Capacity(
   public int[] computeTargets(int minLinkClass, int thousandths) {
     int[] targets = new int[wattsByClass.length];
     for (int i = 0; i < targets.length; i++) {
-      targets[i] =
-          linkClassByClass[i] < minLinkClass
-              ? 0
-              : Math.clamp(
-                  Math.ceilDiv((long) wattsByClass[i] * thousandths, 1000),
-                  Math.min(MIN_WATTS, wattsByClass[i]),
-                  wattsByClass[i]);
+      int watts = wattsByClass[i];
+      int targetWatts =
+          thousandths == 1000
+              ? watts
+              : Math.min(watts, Math.max(MIN_WATTS, (int) (((long) watts * thousandths + 999) / 1000)));
+      targets[i] = targetWatts & ~((linkClassByClass[i] - minLinkClass) >> 31);
     }
     return targets;
   }

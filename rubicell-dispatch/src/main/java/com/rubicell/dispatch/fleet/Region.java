@@ -38,7 +38,7 @@ public final class Region {
   private byte[] limits = {};
 
   /** The offsets whose limits are not {@link PowerLimits#NONE}. */
-  private int limitedCount;
+  private final BitSet limitedOffsets = new BitSet();
 
   /** Counts changes on this replica. It is not replicated state. */
   private long changeCount;
@@ -192,13 +192,10 @@ public final class Region {
 
   /** Returns what {@link #applyPowerLimits} needs to restore the limits. */
   RegionAvailability listPowerLimits(int regionIndex) {
-    int[] offsets = new int[limitedCount];
-    byte[] values = new byte[limitedCount];
-    for (int offset = 0, count = 0; count < limitedCount; offset++) {
-      if (limits[offset] != PowerLimits.NONE) {
-        offsets[count] = offset;
-        values[count++] = limits[offset];
-      }
+    int[] offsets = limitedOffsets.stream().toArray();
+    byte[] values = new byte[offsets.length];
+    for (int i = 0; i < offsets.length; i++) {
+      values[i] = limits[offsets[i]];
     }
     return new RegionAvailability(regionIndex, offsets, values);
   }
@@ -261,6 +258,13 @@ public final class Region {
     return false;
   }
 
+  /** Clears the offsets that have failed in either direction. */
+  public void removeFailedOffsets(BitSet offsets) {
+    limitedOffsets.stream()
+        .filter(offset -> getCategory(offset) != RegionAvailability.AVAILABLE)
+        .forEach(offsets::clear);
+  }
+
   public boolean hasOffsetOutOfService(BitSet offsets) {
     return offsets.intersects(vacatedOffsets) || offsets.intersects(excludedOffsets);
   }
@@ -314,8 +318,9 @@ public final class Region {
 
   private void setStateAndLimits(int offset, byte state, byte newLimits) {
     stateCounts[getCategory(offset)]--;
-    limitedCount +=
-        (newLimits == PowerLimits.NONE ? 0 : 1) - (limits[offset] == PowerLimits.NONE ? 0 : 1);
+    if (newLimits != limits[offset]) {
+ limitedOffsets.set(offset, newLimits != PowerLimits.NONE);
+ }
     states[offset] = state;
     limits[offset] = newLimits;
     stateCounts[getCategory(offset)]++;

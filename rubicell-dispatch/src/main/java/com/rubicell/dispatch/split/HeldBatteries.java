@@ -28,7 +28,7 @@ final class HeldBatteries {
   private final BitSet reservedOffsets;
 
   private final BitSet previousOffsets;
-  private final BitSet eligibleOffsets = new BitSet();
+  private final BitSet eligibleOffsets;
   private final long[][] membersByLinkClass;
 
   /** Batteries that moved into the region after the entry {@code startIndex} are not eligible. */
@@ -43,12 +43,8 @@ final class HeldBatteries {
     Capacity exports = computeCapacity(region, Direction.EXPORT, startIndex);
     Capacity imports = computeCapacity(region, Direction.IMPORT, startIndex);
     membersByLinkClass = exports.membersByLinkClass();
-    for (int offset = 0; offset < exports.offsetCount(); offset++) {
-      if ((exports.getWatts(offset) | imports.getWatts(offset)) != 0
-          && region.region().getCategory(offset) == RegionAvailability.AVAILABLE) {
-        eligibleOffsets.set(offset);
-      }
-    }
+    eligibleOffsets = exports.findUsableOffsets(imports);
+    region.region().removeFailedOffsets(eligibleOffsets);
     eligibleOffsets.or(reservedOffsets);
     this.previousOffsets = (BitSet) previousOffsets.clone();
     this.previousOffsets.and(eligibleOffsets);
@@ -104,24 +100,23 @@ final class HeldBatteries {
 
   /** Adds to the running batteries those that were held before, and then the shortest links. */
   BitSet selectOffsets(BitSet runningOffsets, int heldCount) {
-    var heldOffsets = (BitSet) runningOffsets.clone();
+    int wordCount = membersByLinkClass[0].length;
+    long[] heldWords = Arrays.copyOf(runningOffsets.toLongArray(), wordCount);
     int missingCount = heldCount - runningOffsets.cardinality();
     for (BitSet preferredOffsets : new BitSet[] {previousOffsets, eligibleOffsets}) {
-      for (int linkClass = membersByLinkClass.length - 1;
-          linkClass >= 0 && missingCount > 0;
-          linkClass--) {
-        BitSet candidates = BitSet.valueOf(membersByLinkClass[linkClass]);
-        candidates.and(preferredOffsets);
-        candidates.andNot(heldOffsets);
-        for (int offset = candidates.nextSetBit(0);
-            offset >= 0 && missingCount > 0;
-            offset = candidates.nextSetBit(offset + 1)) {
-          heldOffsets.set(offset);
-          missingCount--;
+      long[] preferredWords = preferredOffsets.toLongArray();
+      for (int linkClass = membersByLinkClass.length - 1; linkClass >= 0; linkClass--) {
+        for (int i = 0; i < preferredWords.length && missingCount > 0; i++) {
+          long bits = membersByLinkClass[linkClass][i] & preferredWords[i] & ~heldWords[i];
+          if (Long.bitCount(bits) > missingCount) {
+            bits = Long.expand((1L << missingCount) - 1, bits);
+          }
+          heldWords[i] |= bits;
+          missingCount -= Long.bitCount(bits);
         }
       }
     }
-    return heldOffsets;
+    return BitSet.valueOf(heldWords);
   }
 
   /** Returns the offsets that have power at any point, or that a restriction holds. */
@@ -131,8 +126,8 @@ final class HeldBatteries {
         .distinct()
         .forEach(
             setpoints -> {
-              for (int offset = 0; offset < setpoints.length; offset++) {
-                words[offset / Long.SIZE] |= (setpoints[offset] != 0 ? 1L : 0L) << offset;
+              for (int i = 0; i < words.length; i++) {
+                words[i] |= SetpointColumn.findNonZeroBits(setpoints, i * Long.SIZE);
               }
             });
     BitSet offsets = BitSet.valueOf(words);

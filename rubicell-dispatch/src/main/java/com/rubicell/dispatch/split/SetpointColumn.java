@@ -30,6 +30,7 @@ final class SetpointColumn {
     directionSign = capacity.direction().getSign();
     signedWatts = Arrays.copyOf(presentWatts, capacity.offsetCount());
     wattsByClass =
+presentWatts.length == 0 ? new long[maxWattsByClass.length] :
         limitSetpoints(signedWatts, directionSign, capacity.classByOffset(), maxWattsByClass);
     totalWatts = Proportions.sumValues(wattsByClass);
   }
@@ -196,14 +197,16 @@ final class SetpointColumn {
   private static long[] limitSetpoints(
       int[] signedWatts, int sign, int[] classByOffset, int[] maxWattsByClass) {
     long[] sums = new long[maxWattsByClass.length];
-    for (int offset = 0; offset < signedWatts.length; offset++) {
-      int classIndex = classByOffset[offset];
-      int keptWatts =
-          Math.max(0, Math.min(sign * signedWatts[offset], maxWattsByClass[classIndex]));
-      keptWatts =
-          keptWatts < Math.min(Capacity.MIN_WATTS, maxWattsByClass[classIndex]) ? 0 : keptWatts;
-      signedWatts[offset] = sign * keptWatts;
-      sums[classIndex] += keptWatts;
+    for (int first = 0; first < signedWatts.length; first += Long.SIZE) {
+      for (long bits = findNonZeroBits(signedWatts, first); bits != 0; bits &= bits - 1) {
+        int offset = first + Long.numberOfTrailingZeros(bits);
+        int classIndex = classByOffset[offset];
+        int maxWatts = maxWattsByClass[classIndex];
+        int keptWatts = Math.min(sign * signedWatts[offset], maxWatts);
+        keptWatts &= ~((keptWatts - Math.min(Capacity.MIN_WATTS, maxWatts)) >> 31);
+        signedWatts[offset] = sign * keptWatts;
+        sums[classIndex] += keptWatts;
+      }
     }
     return sums;
   }
@@ -255,6 +258,15 @@ final class SetpointColumn {
       wattsByClass[classes[offset]] += (long) sign * movedWatts;
     }
     return missingWatts;
+  }
+
+  /** Returns a bit for each of the 64 values from {@code first} that is not 0, without a branch. */
+  static long findNonZeroBits(int[] values, int first) {
+    long bits = 0;
+    for (int i = Math.min(values.length, first + Long.SIZE) - 1; i >= first; i--) {
+      bits = (bits << 1) | ((values[i] | -values[i]) >>> 31);
+    }
+    return bits;
   }
 
   private static int computeStride(int wordCount) {

@@ -89,8 +89,9 @@ The blocks reverse every 4 hours and use nearly all the energy, which is the dea
 
 A split does no more for each battery than before. In one quieter pair of runs, the 100 splits in 40 regions took 44 and 40 ms. Re-splits of a region with bookings make a few more passes over its batteries, which was not timed.
 
-An instruction for now still waits for this check, in regions that have bookings. Moving `at_risk` to a later event would have removed it from the acceptance, where clients read it.
-Instead, over 128 spans are checked in parallel and in the first order only. With four orders on one thread, 330 regions of 48 blocks took 150 ms.
+**An instruction for now waits only for up to 128 spans.** In parallel and without exchanges, 330 regions of 48 blocks still took 13 to 20 ms. Beyond 128 spans, every replica marks the regions as unchecked, by the same rule as the leader,
+which then projects them in tasks of 2 ms and journals the result. The mark is replicated, so a change of leader loses no warning. That check has no earlier schedule to compare with, so it lists every booking that lacks energy.
+Keeping the earlier schedules in replicated state would have doubled it. Holding back the acknowledgement for the result would have kept `at_risk` in the acceptance, and added up to a second to it.
 A capacity query runs in tasks of 2 ms. The dispatch module grew by about 570 lines, although less code was the aim.
 
 ## Wrong guesses

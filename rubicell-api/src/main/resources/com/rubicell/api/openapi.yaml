@@ -806,6 +806,7 @@ components:
         unsent: {type: boolean, description: "Whether the instruction has already ended without reaching any battery, as after an outage. It is settled all the same."}
         displaced: {type: array, items: {$ref: "#/components/schemas/Displacement"}, description: Every part of an older instruction that this one took out of force.}
         at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}, description: The bookings whose missing energy this one increased.}
+        at_risk_deferred: {type: boolean, description: "If true, at_risk is empty, and the feed reports the bookings at risk within seconds."}
         skipped_regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The regions that a cease left unchanged, because they had accepted an instruction issued later."}
         receipt: {$ref: "#/components/schemas/Receipt"}
     InstructionReference:
@@ -916,6 +917,7 @@ components:
         ended_by: {$ref: "#/components/schemas/InstructionReference", description: What superseded or cancelled it.}
         displaced: {type: array, items: {$ref: "#/components/schemas/Displacement"}, description: Every part of an older instruction that this one took out of force.}
         at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}, description: The bookings whose missing energy this one increased.}
+        at_risk_deferred: {type: boolean, description: "If true, at_risk is empty, and the feed reports the bookings at risk within seconds."}
         skipped_regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The regions that a cease left unchanged, because they had accepted an instruction issued later."}
         entry_hash: {$ref: "#/components/schemas/Digest"}
         start_at: {type: string, format: date-time}
@@ -977,7 +979,7 @@ components:
       required: [event, index, time, caused_by, instruction_index, region_id, missing_wh]
       properties:
         event: {enum: [at_risk]}
-        index: {type: integer, format: int64, description: The index of the outcome or the restrictions that caused it.}
+        index: {type: integer, format: int64, description: "The index of the outcome or the restrictions that caused it, or a later one if that outcome has at_risk_deferred."}
         time: {type: string, format: date-time}
         caused_by: {$ref: "#/components/schemas/Id"}
         instruction_id: {$ref: "#/components/schemas/Id"}

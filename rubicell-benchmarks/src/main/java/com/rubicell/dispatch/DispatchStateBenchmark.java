@@ -175,8 +175,7 @@ public final class DispatchStateBenchmark {
     measureOperation(
         "100 regional splits in a burst",
         2 * regionCount,
-        () ->
-            random.ints(100, 0, regionCount).mapToObj(i -> split.apply(new int[] {i})).toList());
+        () -> random.ints(100, 0, regionCount).mapToObj(i -> split.apply(new int[] {i})).toList());
     measureOperation(
         "fleet-wide split, parallel",
         100,
@@ -218,9 +217,7 @@ public final class DispatchStateBenchmark {
       measureOperation(
           "bookings at risk, " + levels.size() + " regions",
           20_000 / levels.size(),
-          () ->
-              createPlanner(state, schedule)
-                  .findBookingsAtRisk(levels, /* isUrgent= */ true, PARALLEL));
+          () -> createPlanner(state, schedule).findBookingsAtRisk(levels, PARALLEL));
     }
     Profile amendment = Profile.createConstant(60_000, 1_800_000, regionCount * regionWatts);
     measureOperation(

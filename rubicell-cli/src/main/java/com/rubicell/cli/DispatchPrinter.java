@@ -19,6 +19,9 @@ final class DispatchPrinter {
         .path("displaced")
         .forEach(span -> System.out.println("  " + describeDisplacement(span)));
     outcome.path("at_risk").forEach(deficit -> System.out.println("  " + describeDeficit(deficit)));
+    if (outcome.path("at_risk_deferred").asBoolean()) {
+      System.out.println("  any bookings at risk follow in 'rubicell dispatch events'");
+    }
     if (outcome.path("unsent").asBoolean()) {
       System.out.println("  NOT sent: it ended without reaching any battery");
     }

@@ -14,6 +14,7 @@ import com.rubicell.dispatch.market.MeterCorrectionLedger;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
+import com.rubicell.dispatch.schedule.DeferredRisks;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.dispatch.split.ChargeLedger;
@@ -51,6 +52,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
   private ChargeLedger charges = new ChargeLedger(List.of());
   private RestrictionLedger restrictions =
       new RestrictionLedger(fleet, RestrictionLedger.Snapshot.EMPTY);
+  private DeferredRisks deferredRisks = new DeferredRisks(List.of());
   private MarketLedger market;
   private MeterCorrectionLedger meterCorrections;
 
@@ -66,6 +68,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
       @Since(3) Optional<UnsentInstructions.Snapshot> unsent,
       @Since(6) List<MeterCorrectionLedger.Correction> meterCorrections,
       @Since(6) List<ChargeLedger.RegionEstimate> charges,
+      @Since(6) List<DeferredRisks.Cause> deferredRisks,
       @Since(6) RestrictionLedger.Snapshot restrictions) {}
 
   public DispatchState(ClusterSettings settings) {
@@ -90,6 +93,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
         Optional.of(unsent.captureSnapshot()),
         meterCorrections.captureSnapshot(),
         charges.captureSnapshot(),
+        deferredRisks.captureSnapshot(),
         restrictions.captureSnapshot());
   }
 
@@ -119,6 +123,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
     events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
     wear = new WearLedger(snapshot.wear());
     charges = new ChargeLedger(snapshot.charges());
+    deferredRisks = new DeferredRisks(snapshot.deferredRisks());
   }
 
   /** Makes room in the snapshot if the applied {@code entry} changed the size of the fleet. */
@@ -195,6 +200,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   public ChargeLedger getCharges() {
     return charges;
+  }
+
+  DeferredRisks getDeferredRisks() {
+    return deferredRisks;
   }
 
   public MarketLedger getMarket() {

@@ -14,6 +14,7 @@ import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
@@ -85,6 +86,12 @@ final class InstructionApplier {
   /** Applies an {@link Instruction} or a {@link SpanInstruction}. */
   void applyInstruction(EntryHeader header, DispatchEntry payload) {
     Instruction instruction = payload.findInstruction().orElseThrow();
+    boolean isRiskDeferred =
+        payload instanceof SpanInstruction span
+            && !span.isCease()
+            && span.atRisk().isEmpty()
+            && instruction.startMillis() <= header.timeMillis()
+            && recordDecision(header, instruction.getRegionIndexes());
     List<Displacement> displaced = cutSchedule(header, payload);
     var regions = new BitSet();
     for (RegionSplit split : instruction.regions()) {
@@ -111,11 +118,15 @@ final class InstructionApplier {
             instruction.price(),
             regions.toByteArray(),
             payload instanceof SpanInstruction entry
-                ? new ScheduleChange(displaced, entry.atRisk(), entry.skippedRegionIndexes())
+                ? new ScheduleChange(
+                    displaced, entry.atRisk(), entry.skippedRegionIndexes(), isRiskDeferred)
                 : new ScheduleChange(displaced, List.of(), new int[0])));
   }
 
   void applyCancellation(EntryHeader header, Cancellation cancellation) {
+    int[] regionIndexes = state.getEvents().listRegionIndexes(cancellation.targetIndex());
+    boolean isRiskDeferred =
+        cancellation.atRisk().isEmpty() && recordDecision(header, regionIndexes);
     List<Displacement> displaced = cutSchedule(header, cancellation);
     for (RegionSplit stop : cancellation.stops()) {
       Optional<Schedule.Assignment> previous =
@@ -139,8 +150,28 @@ final class InstructionApplier {
             cancellation.requestDigest(),
             header.computeHash(),
             cancellation.targetId(),
-            state.getEvents().listRegionIndexes(cancellation.targetIndex()),
-            new ScheduleChange(displaced, cancellation.atRisk(), new int[0])));
+            regionIndexes,
+            new ScheduleChange(displaced, cancellation.atRisk(), new int[0], isRiskDeferred)));
+  }
+
+  void applyBookingRisk(EntryHeader header, BookingRiskEntry entry) {
+    state.getDeferredRisks().applyCheck(entry);
+    state
+        .getEvents()
+        .findInstructionId(entry.causeIndex())
+        .filter(_ -> !entry.atRisk().isEmpty())
+        .ifPresent(
+            causeId ->
+                addEvent(
+                    header,
+                    new DispatchEvent.BookingsAtRisk(
+                        causeId, new ScheduleChange(List.of(), entry.atRisk(), new int[0]))));
+  }
+
+  private boolean recordDecision(EntryHeader header, int[] regionIndexes) {
+    return state
+        .getDeferredRisks()
+        .recordDecision(state.getSchedule(), regionIndexes, header.index(), header.timeMillis());
   }
 
   void applyResplit(EntryHeader header, Resplit resplit) {

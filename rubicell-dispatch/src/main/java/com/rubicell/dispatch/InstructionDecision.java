@@ -5,6 +5,7 @@ import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.schedule.DeferredRisks;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
@@ -307,6 +308,10 @@ final class InstructionDecision {
   private List<EnergyDeficit> findBookingsAtRisk(Instruction instruction) {
     Map<Integer, List<Level>> newLevels = new TreeMap<>();
     Span span = instruction.getSpan();
+    if (span.startMillis() <= timeMillis
+        && DeferredRisks.isDeferred(schedule, instruction.getRegionIndexes(), timeMillis)) {
+      return List.of();
+    }
     for (RegionSplit split : instruction.regions()) {
       if (schedule.hasBookingAfter(split.regionIndex(), span.endMillis(), timeMillis)) {
         Level level =
@@ -315,13 +320,13 @@ final class InstructionDecision {
             split.regionIndex(), schedule.previewInsertion(level, span.endMillis(), timeMillis));
       }
     }
-    return findBookingsAtRisk(newLevels, /* isUrgent= */ span.startMillis() <= timeMillis);
+    return findBookingsAtRisk(newLevels);
   }
 
-  private List<EnergyDeficit> findBookingsAtRisk(
-      Map<Integer, List<Level>> newLevels, boolean isUrgent) {
-    return createPlanner()
-        .findBookingsAtRisk(newLevels, isUrgent, context.splitter().getParallelLoop());
+  private List<EnergyDeficit> findBookingsAtRisk(Map<Integer, List<Level>> newLevels) {
+    return newLevels.isEmpty()
+        ? List.of()
+        : createPlanner().findBookingsAtRisk(newLevels, context.splitter().getParallelLoop());
   }
 
   private DispatchEntry decideCancellation(CancellationRequest request) {
@@ -336,7 +341,9 @@ final class InstructionDecision {
     }
     List<RegionSplit> stops = new ArrayList<>();
     Map<Integer, List<Level>> newLevels = new TreeMap<>();
-    for (int regionIndex : context.appended().listRegionIndexes(targetIndex)) {
+    int[] regionIndexes = context.appended().listRegionIndexes(targetIndex);
+    boolean isDeferred = DeferredRisks.isDeferred(schedule, regionIndexes, timeMillis);
+    for (int regionIndex : regionIndexes) {
       if (mayFollow(regionIndex, targetIndex)) {
         stops.add(
             Splitter.createSplit(
@@ -344,7 +351,7 @@ final class InstructionDecision {
                 new long[2],
                 _ -> IntColumn.encode(new int[fleet.getRegion(regionIndex).getOffsetCount()])));
       }
-      if (schedule.hasBookingAfter(regionIndex, timeMillis, timeMillis)) {
+      if (!isDeferred && schedule.hasBookingAfter(regionIndex, timeMillis, timeMillis)) {
         List<Level> remainingLevels =
             schedule.getLevels(regionIndex).stream()
                 .filter(level -> level.instructionIndex() != targetIndex)
@@ -352,7 +359,7 @@ final class InstructionDecision {
         newLevels.put(regionIndex, remainingLevels);
       }
     }
-    List<EnergyDeficit> atRisk = findBookingsAtRisk(newLevels, /* isUrgent= */ true);
+    List<EnergyDeficit> atRisk = findBookingsAtRisk(newLevels);
     return new Cancellation(
         request.instructionId(),
         submission.caller(),

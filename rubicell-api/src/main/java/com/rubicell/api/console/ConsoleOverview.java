@@ -148,7 +148,7 @@ final class ConsoleOverview {
             DispatchEvent.InstructionsUnconfirmed _,
             DispatchEvent.InstructionsPartlyUnsent _ ->
             notices.add(json);
-        case DispatchEvent.RestrictionsChanged _ ->
+        case DispatchEvent.RestrictionsChanged _, DispatchEvent.BookingsAtRisk _ ->
             notices.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
         case DispatchEvent.StatementPublished _ -> {}
       }

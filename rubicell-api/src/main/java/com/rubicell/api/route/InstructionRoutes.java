@@ -12,6 +12,7 @@ import com.rubicell.api.DispatchAccess;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.dispatch.request.DispatchClient;
+import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.Fields;
@@ -405,7 +406,9 @@ public final class InstructionRoutes {
                     reply.events().isEmpty() ? afterIndex : reply.events().getLast().index()));
     ArrayNode events = body.putArray("events");
     for (DispatchReply.EventStatus status : reply.events()) {
-      events.add(OutcomeFormatter.formatEvent(status, reply));
+      if (!(status.event() instanceof DispatchEvent.BookingsAtRisk)) {
+        events.add(OutcomeFormatter.formatEvent(status, reply));
+      }
       events.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
     }
     return (body + "\n").getBytes(StandardCharsets.UTF_8);

@@ -147,6 +147,8 @@ public final class OutcomeFormatter {
             .put("last_period", seal.lastPeriod());
         Arrays.stream(seal.missingShards()).forEach(json.putArray("missing_shards")::add);
       }
+      // Only its booking events are listed.
+      case DispatchEvent.BookingsAtRisk _ -> {}
       case DispatchEvent.RestrictionsChanged change ->
           RestrictionRoutes.putEvent(json, change, status.timeMillis());
       case DispatchEvent.InstructionsUnsent(var instructions) ->

@@ -28,6 +28,9 @@ public final class ScheduleFormatter {
         .forEach(displacement -> displaced.add(formatDisplacement(displacement, ids)));
     ArrayNode atRisk = json.putArray("at_risk");
     change.atRisk().forEach(deficit -> atRisk.add(formatDeficit(deficit, ids)));
+    if (change.isRiskDeferred()) {
+      json.put("at_risk_deferred", true);
+    }
     if (change.skippedRegionIndexes().length > 0) {
       json.set("skipped_regions", formatRegions(change.skippedRegionIndexes(), ids));
     }
@@ -120,9 +123,12 @@ public final class ScheduleFormatter {
         .put("event", type)
         .put(
             "caused_by",
-            status.event() instanceof DispatchEvent.RestrictionsChanged change
-                ? change.restrictions().getFirst().restriction().restrictionId()
-                : ((DispatchEvent.Decision) status.event()).instructionId());
+            switch (status.event()) {
+              case DispatchEvent.RestrictionsChanged change ->
+                  change.restrictions().getFirst().restriction().restrictionId();
+              case DispatchEvent.BookingsAtRisk risks -> risks.causeId();
+              default -> ((DispatchEvent.Decision) status.event()).instructionId();
+            });
   }
 
   private static ObjectNode formatDisplacement(

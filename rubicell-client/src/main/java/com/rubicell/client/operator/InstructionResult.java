@@ -80,6 +80,11 @@ public record InstructionResult(Status status, JsonNode body) {
     return body.path("at_risk").valueStream().map(BookingAtRisk::fromJson).toList();
   }
 
+  /** Returns whether the feed reports the bookings at risk instead of this result. */
+  public boolean isRiskDeferred() {
+    return body.path("at_risk_deferred").asBoolean();
+  }
+
   /**
    * Returns the regions that a cease left unchanged, because an instruction issued later came
    * first.

@@ -215,12 +215,15 @@ final class BatteryClasses {
    */
   long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
     long[] watts = new long[classByOffset.size()];
-    Arrays.setAll(
-        watts,
-        offset ->
-            destinationFilter.test(ratings.get(ratingByOffset.getInt(offset)).destinationIndex())
-                ? getClassLimitWatts(classByOffset.getInt(offset), direction)
-                : 0);
+    int[] wattsByClass = new int[keyByClass.size()];
+    for (int i = 1; i < wattsByClass.length; i++) {
+      wattsByClass[i] =
+          destinationFilter.test(getDestinationIndex(i)) ? getClassLimitWatts(i, direction) : 0;
+    }
+    int[] classes = classByOffset.elements();
+    for (int offset = 0; offset < watts.length; offset++) {
+      watts[offset] = wattsByClass[classes[offset]];
+    }
     return watts;
   }
 

@@ -148,7 +148,8 @@ public record Capacity(
       int targetWatts =
           thousandths == 1000
               ? watts
-              : Math.min(watts, Math.max(MIN_WATTS, (int) (((long) watts * thousandths + 999) / 1000)));
+              : Math.min(
+                  watts, Math.max(MIN_WATTS, (int) (((long) watts * thousandths + 999) / 1000)));
       targets[i] = targetWatts & ~((linkClassByClass[i] - minLinkClass) >> 31);
     }
     return targets;

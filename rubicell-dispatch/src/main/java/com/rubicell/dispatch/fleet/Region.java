@@ -319,8 +319,8 @@ public final class Region {
   private void setStateAndLimits(int offset, byte state, byte newLimits) {
     stateCounts[getCategory(offset)]--;
     if (newLimits != limits[offset]) {
- limitedOffsets.set(offset, newLimits != PowerLimits.NONE);
- }
+      limitedOffsets.set(offset, newLimits != PowerLimits.NONE);
+    }
     states[offset] = state;
     limits[offset] = newLimits;
     stateCounts[getCategory(offset)]++;

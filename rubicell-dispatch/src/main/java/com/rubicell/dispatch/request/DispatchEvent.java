@@ -16,13 +16,15 @@ public sealed interface DispatchEvent
         DispatchEvent.InstructionsUnsent,
         DispatchEvent.InstructionsUnconfirmed,
         DispatchEvent.InstructionsPartlyUnsent,
-        DispatchEvent.RestrictionsChanged {
+        DispatchEvent.RestrictionsChanged,
+        DispatchEvent.BookingsAtRisk {
 
   /** Returns what this event did to older instructions. */
   default ScheduleChange getChange() {
     return switch (this) {
       case Acceptance acceptance -> acceptance.change();
       case RestrictionsChanged restrictions -> restrictions.change();
+      case BookingsAtRisk risks -> risks.change();
       default -> ScheduleChange.NONE;
     };
   }
@@ -180,6 +182,15 @@ public sealed interface DispatchEvent
     @Override
     public DispatchEvent removeAtRisk() {
       return new RestrictionsChanged(isEnd, restrictionCount, restrictions, change.removeAtRisk());
+    }
+  }
+
+  /** The bookings at risk that the outcome of the id {@code causeId} has deferred. */
+  @Since(6)
+  record BookingsAtRisk(String causeId, ScheduleChange change) implements DispatchEvent {
+    @Override
+    public DispatchEvent removeAtRisk() {
+      return new BookingsAtRisk(causeId, change.removeAtRisk());
     }
   }
 

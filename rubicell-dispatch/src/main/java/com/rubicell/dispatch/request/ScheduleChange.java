@@ -2,6 +2,7 @@ package com.rubicell.dispatch.request;
 
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
+import com.rubicell.protocol.Since;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -9,9 +10,13 @@ import java.util.stream.LongStream;
  * What an accepted instruction or cancellation did to older instructions.
  *
  * @param skippedRegionIndexes the regions that a cease left unchanged
+ * @param isRiskDeferred whether {@code atRisk} is empty because a later event lists them
  */
 public record ScheduleChange(
-    List<Displacement> displaced, List<EnergyDeficit> atRisk, int[] skippedRegionIndexes) {
+    List<Displacement> displaced,
+    List<EnergyDeficit> atRisk,
+    int[] skippedRegionIndexes,
+    @Since(6) boolean isRiskDeferred) {
   public static final ScheduleChange NONE = new ScheduleChange(List.of(), List.of(), new int[0]);
 
   /**
@@ -22,8 +27,13 @@ public record ScheduleChange(
   public record Displacement(
       long instructionIndex, Span span, boolean wasBooking, int[] regionIndexes) {}
 
+  public ScheduleChange(
+      List<Displacement> displaced, List<EnergyDeficit> atRisk, int[] skippedRegionIndexes) {
+    this(displaced, atRisk, skippedRegionIndexes, /* isRiskDeferred= */ false);
+  }
+
   ScheduleChange removeAtRisk() {
-    return new ScheduleChange(displaced, List.of(), skippedRegionIndexes);
+    return new ScheduleChange(displaced, List.of(), skippedRegionIndexes, isRiskDeferred);
   }
 
   /** Returns the indexes of the instructions that this change names, with repeats. */

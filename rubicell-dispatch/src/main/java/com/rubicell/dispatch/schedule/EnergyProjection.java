@@ -60,7 +60,6 @@ public final class EnergyProjection {
   private final int arrivingEnd;
   private @Nullable Outcome scheduledOutcome;
   private long stepCount;
-  private long maxPlanStepCount = MAX_PLAN_STEP_COUNT;
 
   /**
    * What each level lacks.
@@ -131,11 +130,6 @@ public final class EnergyProjection {
     return stepCount / 20;
   }
 
-  /** Bounds the cost. A schedule that reverses may then seem to lack more energy. */
-  public void disableExchanges() {
-    maxPlanStepCount = 0;
-  }
-
   /** Returns the energy that each of the region's scheduled levels lacks. */
   public long[] computeMissingWattHours() {
     return Arrays.stream(getScheduledOutcome().missingJoules())
@@ -148,7 +142,7 @@ public final class EnergyProjection {
    * with what each would then lack.
    */
   public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels) {
-    Outcome outcome = computeOutcome(presentEnergy, newLevels, maxPlanStepCount);
+    Outcome outcome = computeOutcome(presentEnergy, newLevels, MAX_PLAN_STEP_COUNT);
     List<EnergyDeficit> deficits = new ArrayList<>();
     if (outcome.sumMissingJoules() > 0) {
       Outcome increase = outcome.computeIncrease(mapScheduledOutcome(newLevels));
@@ -182,7 +176,7 @@ public final class EnergyProjection {
           List<Level> levels =
               schedule.previewInsertion(
                   Level.createCandidate(regionIndex, profile, span), cutEndMillis, timeMillis);
-          return computeOutcome(presentEnergy, levels, maxPlanStepCount)
+          return computeOutcome(presentEnergy, levels, MAX_PLAN_STEP_COUNT)
               .computeIncrease(mapScheduledOutcome(levels));
         };
     long watts = presentEnergy.sumLimitWatts(direction, selectRows(span));
@@ -228,7 +222,7 @@ public final class EnergyProjection {
     if (flowIndex >= 0
         && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
         && flows.stream().anyMatch(flow -> flow.isBaseline() || flow.direction() != direction)) {
-      var plan = new EnergyPlan(addMargins(estimate), flows, maxPlanStepCount);
+      var plan = new EnergyPlan(addMargins(estimate), flows, MAX_PLAN_STEP_COUNT);
       for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
         joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));
       }
@@ -284,7 +278,7 @@ public final class EnergyProjection {
   private Outcome getScheduledOutcome() {
     if (scheduledOutcome == null) {
       scheduledOutcome =
-          computeOutcome(presentEnergy, schedule.getLevels(regionIndex), maxPlanStepCount);
+          computeOutcome(presentEnergy, schedule.getLevels(regionIndex), MAX_PLAN_STEP_COUNT);
     }
     return scheduledOutcome;
   }

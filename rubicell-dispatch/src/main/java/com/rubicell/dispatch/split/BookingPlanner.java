@@ -12,7 +12,7 @@ import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
-import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.column.DictionaryEncoder;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
@@ -37,8 +37,8 @@ import java.util.stream.Stream;
  * among them. It sees the fleet and the schedule at one journal time.
  */
 public final class BookingPlanner {
-  /** An instruction for now does not wait for exchanges in more spans than this. */
-  private static final int MAX_URGENT_SPAN_COUNT = 128;
+  /** Below this, waking other threads costs more than it saves. */
+  private static final int MAX_SEQUENTIAL_SPAN_COUNT = 256;
 
   private static final long MAX_LEAD_MILLIS = InstructionRequest.MAX_LEAD_MILLIS;
 
@@ -226,20 +226,13 @@ public final class BookingPlanner {
     return new Splitter.Feasible(List.of(splits));
   }
 
-  /**
-   * Returns the bookings whose missing energy would increase if regions had {@code newLevels}.
-   *
-   * @param isUrgent whether the decision is an instruction for now or a cancellation
-   */
+  /** Returns the bookings whose missing energy would increase if regions had {@code newLevels}. */
   public List<EnergyDeficit> findBookingsAtRisk(
-      Map<Integer, List<Level>> newLevels, boolean isUrgent, ParallelLoop loop) {
+      Map<Integer, List<Level>> newLevels, ParallelLoop loop) {
     List<EnergyProjection> projections =
         newLevels.keySet().stream().map(this::getProjection).toList();
     List<List<Level>> levels = List.copyOf(newLevels.values());
-    boolean isLarge = levels.stream().mapToInt(List::size).sum() > MAX_URGENT_SPAN_COUNT;
-    if (isUrgent && isLarge) {
-      projections.forEach(EnergyProjection::disableExchanges);
-    }
+    boolean isLarge = levels.stream().mapToInt(List::size).sum() > MAX_SEQUENTIAL_SPAN_COUNT;
     List<List<EnergyDeficit>> deficits =
         new ArrayList<>(Collections.nCopies(levels.size(), List.of()));
     (isLarge ? loop : ParallelLoop.SEQUENTIAL)
@@ -289,7 +282,7 @@ public final class BookingPlanner {
     long[] releasedWatts = new long[levelWatts.length];
     for (int point = 0; point < levelWatts.length; point++) {
       long watts = levelWatts[point] - baselineWatts[point];
-      long maxWatts = watts == 0 ? 0 : Arrays.stream(limitSource.apply(watts)).sum();
+      long maxWatts = watts == 0 ? 0 : Proportions.sumValues(limitSource.apply(watts));
       setpointWatts[point] = Math.clamp(watts, -maxWatts, maxWatts);
       releasedWatts[point] = levelWatts[point] - setpointWatts[point];
     }
@@ -297,7 +290,7 @@ public final class BookingPlanner {
             regionIndex,
             setpointWatts,
             watts ->
-                IntColumn.encode(
+                DictionaryEncoder.encodeValues(
                     watts == 0
                         ? new int[fleet.getRegion(regionIndex).getOffsetCount()]
                         : divideWatts(watts, limitSource.apply(watts))))
@@ -331,10 +324,23 @@ public final class BookingPlanner {
     return limits.toLongArray();
   }
 
-  private static int[] divideWatts(long watts, long[] weights) {
-    long[] shares = Proportions.divideTotal(Math.abs(watts), weights);
-    int[] setpoints = new int[shares.length];
-    Arrays.setAll(setpoints, offset -> Long.signum(watts) * (int) shares[offset]);
+  /** Watts left by rounding go, one each, to the first batteries that have room. */
+  private static int[] divideWatts(long watts, long[] limitWatts) {
+    int[] setpoints = new int[limitWatts.length];
+    int sign = Long.signum(watts);
+    long missingWatts = Math.abs(watts);
+    long ratio = Proportions.scaleValue(1L << 62, missingWatts, Proportions.sumValues(limitWatts));
+    for (int i = 0; i < setpoints.length; i++) {
+      int share = (int) Math.multiplyHigh(4 * limitWatts[i], ratio);
+      setpoints[i] = sign * share;
+      missingWatts -= share;
+    }
+    for (int i = 0; missingWatts > 0; i++) {
+      if (Math.abs(setpoints[i]) < limitWatts[i]) {
+        setpoints[i] += sign;
+        missingWatts--;
+      }
+    }
     return setpoints;
   }
 }

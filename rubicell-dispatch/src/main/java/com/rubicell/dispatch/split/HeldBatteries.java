@@ -4,7 +4,6 @@ import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.schedule.Profile;
-import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -11,6 +11,7 @@ import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.SetpointFit.Misfit;
 import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.PowerLimitEntry;
@@ -142,7 +143,11 @@ public final class ResplitPlanner {
               .regions()
               .forEach(split -> agenda.requestVisit(split.regionIndex()));
       case Resplit resplit -> agenda.requestVisit(resplit.split().regionIndex());
-      case SparseDeliveryEntry _, Refusal _, MeasuredBaseline _, ZoneShares _ -> {}
+      case SparseDeliveryEntry _,
+          Refusal _,
+          BookingRiskEntry _,
+          MeasuredBaseline _,
+          ZoneShares _ -> {}
       default -> agenda.requestAllVisits();
     }
   }

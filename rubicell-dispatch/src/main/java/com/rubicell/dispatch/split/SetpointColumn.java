@@ -30,8 +30,9 @@ final class SetpointColumn {
     directionSign = capacity.direction().getSign();
     signedWatts = Arrays.copyOf(presentWatts, capacity.offsetCount());
     wattsByClass =
-presentWatts.length == 0 ? new long[maxWattsByClass.length] :
-        limitSetpoints(signedWatts, directionSign, capacity.classByOffset(), maxWattsByClass);
+        presentWatts.length == 0
+            ? new long[maxWattsByClass.length]
+            : limitSetpoints(signedWatts, directionSign, capacity.classByOffset(), maxWattsByClass);
     totalWatts = Proportions.sumValues(wattsByClass);
   }
 

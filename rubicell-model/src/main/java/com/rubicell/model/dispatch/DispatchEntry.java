@@ -75,7 +75,8 @@ public sealed interface DispatchEntry
         RestrictionEnd,
         ZoneShares,
         RestrictionGuarantee,
-        HouseholdChange {
+        HouseholdChange,
+        BookingRiskEntry {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -75,6 +75,7 @@ public enum DispatchEntryType {
   EXCLUSION_BY_ID(63, ExclusionById.class),
   CARRIED_LADDERS(82, CarriedLadders.class),
   MARKET_IMPORT_RECORD(85, MarketImportRecord.class),
+  BOOKING_RISK(86, BookingRiskEntry.class),
   CARRIED_PRICES(53, CarriedPrices.class),
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
 

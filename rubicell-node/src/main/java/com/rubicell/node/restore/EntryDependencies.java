@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
@@ -82,6 +83,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case ZoneChange change -> hasBatteries(change.batteryIndexes());
       case RestrictionGuarantee guarantee ->
           hasRegions(guarantee.atRisk().stream().mapToInt(EnergyDeficit::regionIndex), 0);
+      case BookingRiskEntry risks -> hasRegions(Arrays.stream(risks.regionIndexes()), 0);
       case ZoneShares shares ->
           hasBatteries(shares.batteryIndexes())
               && hasRegions(IntStream.of(shares.regionIndex()), 0);

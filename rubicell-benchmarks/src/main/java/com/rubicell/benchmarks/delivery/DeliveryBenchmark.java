@@ -8,10 +8,9 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.loadtest.workload.GeneratorOptions;
-import com.rubicell.loadtest.workload.NamedWorkload;
 import com.rubicell.loadtest.workload.ScheduledInstruction;
 import com.rubicell.loadtest.workload.Workload;
+import com.rubicell.loadtest.workload.WorkloadDirectory;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.BatteryRating;
@@ -23,14 +22,14 @@ import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
@@ -38,6 +37,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /**
  * Runs three dispatch replicas and the gateways' delivery logic on one thread, in simulated time.
@@ -49,7 +49,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description = "Measure the gateways' delivery logic in simulated time.")
-public final class DeliveryBenchmark implements Runnable {
+public final class DeliveryBenchmark implements Callable<Integer> {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(
           "benchmark", 1, 3, 1, 3, 1800, 60, 60, Simulation.START_TIME_MILLIS / 1000, 250, 15, 60);
@@ -58,14 +58,8 @@ public final class DeliveryBenchmark implements Runnable {
   /** Lets the gateways measure each link. */
   private static final Duration PROBE_DURATION = Duration.ofSeconds(8);
 
-  @Option(names = "--workload", description = "STRESS, PROFILES or EMERGENCY.")
-  private NamedWorkload namedWorkload = NamedWorkload.STRESS;
-
-  @Option(names = "--batteries", description = "Fleet size.")
-  private int batteryCount = 180_000;
-
-  @Option(names = "--regions", description = "Region count.")
-  private int regionCount = 40;
+  @Parameters(description = "A workload directory, as from rubicell workload.")
+  private Path workloadDirectory = Path.of("");
 
   @Option(names = "--gateways", description = "Gateway count.")
   private int gatewayCount = 1;
@@ -73,25 +67,15 @@ public final class DeliveryBenchmark implements Runnable {
   @Option(names = "--batteries-per-connection", description = "From 1 to 1024.")
   private int batteriesPerConnection = 1000;
 
-  @Option(names = "--instructions-per-minute", description = "Rate of the workload.")
-  private int instructionsPerMinute = 6000;
-
   @Option(names = "--released-firmware", description = "Batteries accept no continuations.")
   private boolean hasReleasedFirmware;
 
   @Option(names = "--warm-up-s", description = "Load before the measured time.")
   private int warmUpSeconds = 15;
 
-  @Option(names = "--duration-s", description = "Measured time.")
-  private int durationSeconds = 20;
-
-  @Option(names = "--seed", description = "Seed of the workload.")
-  private long seed = 1;
-
   private final Simulation simulation = new Simulation(1);
   private final List<SimulatedGateway> gateways = new ArrayList<>();
-  private final Long2ObjectOpenHashMap<IntArrayList> startsByIndex = new Long2ObjectOpenHashMap<>();
-  private final Map<Long, Integer> submissionMillisByIndex = new TreeMap<>();
+  private final DeliveryTimes deliveryTimes = new DeliveryTimes();
   private final IntArrayList ackMillis = new IntArrayList();
   private int refusedCount;
 
@@ -100,30 +84,28 @@ public final class DeliveryBenchmark implements Runnable {
   }
 
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     if (batteriesPerConnection < 1 || batteriesPerConnection > SimulatedGateway.MAX_SLOT_COUNT) {
       throw new IllegalArgumentException(
           "--batteries-per-connection must be from 1 to 1024, but was " + batteriesPerConnection);
     }
-    GeneratorOptions options =
-        namedWorkload
-            .createOptions(
-                batteryCount, instructionsPerMinute, warmUpSeconds + durationSeconds, seed)
-            .withRegionCount(regionCount);
-    Workload workload = namedWorkload.generateWorkload(options);
+    Workload workload = WorkloadDirectory.readWorkload(workloadDirectory);
     DispatchClient client = startReplicas();
     enrolFleet(client, workload.fleet());
     connectFleet(workload.fleet());
     for (ScheduledInstruction instruction : workload.instructions()) {
-      long offsetMillis = instruction.offsetMillis() - options.quietSeconds() * 1000L;
-      if (offsetMillis >= 0 && !instruction.isCancellation()) {
+      long offsetMillis = instruction.offsetMillis();
+      if (!instruction.isCancellation()) {
         simulation.schedule(
             offsetMillis * 1_000_000,
             () -> submitInstruction(client, instruction, offsetMillis >= warmUpSeconds * 1000L));
       }
     }
     simulation.runFor(Duration.ofSeconds(warmUpSeconds));
-    measureWorkload();
+    measureWorkload(
+        workload.fleet().size(),
+        Math.ceilDiv(workload.instructions().getLast().offsetMillis(), 1000) - warmUpSeconds);
+    return 0;
   }
 
   private DispatchClient startReplicas() {
@@ -184,10 +166,7 @@ public final class DeliveryBenchmark implements Runnable {
               gateways.get(first / batteriesPerConnection % gatewayCount),
               fleet.subList(first, Math.min(fleet.size(), first + batteriesPerConnection)),
               hasReleasedFirmware ? StatusExtension.NONE : StatusExtension.ALL_FEATURES,
-              index ->
-                  startsByIndex
-                      .computeIfAbsent(index, _ -> new IntArrayList())
-                      .add(getElapsedMillis()));
+              deliveryTimes);
       if (first % 10_000 < batteriesPerConnection) {
         simulation.runUntil(hub::isAttached, TIMEOUT);
       }
@@ -202,16 +181,19 @@ public final class DeliveryBenchmark implements Runnable {
         new DispatchRequest.Submit(
             "benchmark", instruction.createRequest(simulation.getTimeMillis()), Optional.empty()),
         outcome -> {
-          if (!(outcome instanceof DispatchReply.Accepted accepted)) {
+          if (outcome instanceof DispatchReply.Accepted accepted) {
+            if (isMeasured) {
+              ackMillis.add(getElapsedMillis() - submissionMillis);
+              deliveryTimes.addInstruction(
+                  accepted.index(), instruction.regionIds(), submissionMillis);
+            }
+          } else {
             refusedCount++;
-          } else if (isMeasured) {
-            ackMillis.add(getElapsedMillis() - submissionMillis);
-            submissionMillisByIndex.put(accepted.index(), submissionMillis);
           }
         });
   }
 
-  private void measureWorkload() {
+  private void measureWorkload(int batteryCount, long durationSeconds) {
     long startSentCount = sumGateways(gateway -> gateway.delivery.getStatistics().sentCount());
     for (SimulatedGateway gateway : gateways) {
       gateway.environment.cpuNanos = 0;
@@ -232,16 +214,9 @@ public final class DeliveryBenchmark implements Runnable {
     simulation.runFor(Duration.ofSeconds(1));
     System.out.printf(
         Locale.ROOT,
-        "Median/p99/maximum: ack_ms=%s start_ms=%s; refused=%d max_task_ms=%.1f%n",
+        "Median/p99/maximum: ack_ms=%s delivery_ms=%s; refused=%d max_task_ms=%.1f%n",
         formatPercentiles(ackMillis.intStream()),
-        formatPercentiles(
-            submissionMillisByIndex.entrySet().stream()
-                .flatMapToInt(
-                    entry ->
-                        startsByIndex
-                            .getOrDefault((long) entry.getKey(), IntArrayList.of())
-                            .intStream()
-                            .map(startMillis -> startMillis - entry.getValue()))),
+        formatPercentiles(deliveryTimes.streamWaitMillis()),
         refusedCount,
         gateways.getFirst().environment.maxTaskNanos / 1e6);
   }

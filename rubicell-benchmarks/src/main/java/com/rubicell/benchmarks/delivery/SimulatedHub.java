@@ -17,7 +17,6 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
 
 /** One connection with a field link, and its ideal batteries. A packet is a list of numbers. */
 final class SimulatedHub {
@@ -34,8 +33,9 @@ final class SimulatedHub {
   private final Simulation simulation;
   private final SimulatedGateway gateway;
   private final StatusExtension extension;
-  private final LongConsumer startListener;
+  private final DeliveryTimes deliveryTimes;
   private final SplittableRandom random;
+  private final List<FleetRow> rows;
   private final int roundTripMillis;
   private final BatteryState[] batteries;
   private final int[] chargeWattHours;
@@ -45,17 +45,17 @@ final class SimulatedHub {
   private long downlinkNanos;
   private long uplinkNanos;
 
-  /** {@code startListener} gets the entry's index when a battery starts or continues a setpoint. */
   SimulatedHub(
       Simulation simulation,
       SimulatedGateway gateway,
       List<FleetRow> rows,
       StatusExtension extension,
-      LongConsumer startListener) {
+      DeliveryTimes deliveryTimes) {
     this.simulation = simulation;
     this.gateway = gateway;
     this.extension = extension;
-    this.startListener = startListener;
+    this.deliveryTimes = deliveryTimes;
+    this.rows = rows;
     random = new SplittableRandom(rows.getFirst().batteryId().hashCode());
     roundTripMillis = rows.getFirst().linkRoundTripMillis();
     sessions = new BatterySession[rows.size()];
@@ -138,6 +138,8 @@ final class SimulatedHub {
       int slot = (int) fields.nextLong();
       long index = fields.nextLong();
       long deadlineMillis = fields.nextLong();
+      long previousIndex =
+          batteries[slot].isActive(uptimeMillis) ? batteries[slot].getSetpointIndex() : 0;
       var renewal = new LeaseRenewal(BOOT_ID, EPOCH, index, deadlineMillis);
       ConfirmationResult result = ConfirmationResult.EXPIRED;
       if (type == SETPOINT) {
@@ -149,13 +151,13 @@ final class SimulatedHub {
         deadlineMillis = setpoint.applyByUptimeMillis();
         result = batteries[slot].applySetpoint(setpoint, uptimeMillis);
         if (result == ConfirmationResult.APPLIED) {
-          startListener.accept(index);
+          deliveryTimes.addStart(rows.get(slot).regionId(), previousIndex, index, uptimeMillis);
         }
       } else if (type == CONTINUATION) {
         index = fields.nextLong();
         var continuation = new Continuation(renewal, index, fields.nextLong(), fields.nextLong());
         if (batteries[slot].continueSetpoint(continuation, uptimeMillis)) {
-          startListener.accept(index);
+          deliveryTimes.addStart(rows.get(slot).regionId(), previousIndex, index, uptimeMillis);
           continue;
         }
       } else if (batteries[slot].renewLease(renewal, uptimeMillis)) {

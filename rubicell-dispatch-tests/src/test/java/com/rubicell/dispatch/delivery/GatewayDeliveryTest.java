@@ -130,6 +130,27 @@ final class GatewayDeliveryTest {
   }
 
   @Test
+  void batteryThatGetsTheRowOfADepartedOneNeverGetsItsSetpoint() {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(1000);
+    cluster.batteries.getFirst().disconnect();
+    cluster.runForMillis(302_000);
+    TestBattery newcomer = cluster.batteries.get(1);
+    newcomer.connectTo(cluster.gateways.getFirst());
+
+    for (int elapsedMillis = 0; elapsedMillis < 500; elapsedMillis++) {
+      cluster.runForMillis(1);
+      assertEquals(1001, newcomer.getPowerWatts());
+    }
+    assertEquals(2, newcomer.receivedSetpointCount);
+    cluster.batteries.getFirst().connectTo(cluster.gateways.getFirst());
+    cluster.runForMillis(500);
+    cluster.submitInstruction(0, 2000);
+    cluster.runForMillis(500);
+    cluster.assertRegionFollows(0, 2000);
+  }
+
+  @Test
   void renewsLeasesWithoutResendingSetpoints() {
     cluster.submitInstruction(0, 1000);
     cluster.runForMillis(40_000);

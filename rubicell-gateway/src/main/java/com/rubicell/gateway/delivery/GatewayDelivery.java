@@ -401,7 +401,7 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private void leaveRegion(BatterySession session) {
     session.state.recordDetachment();
-    session.region.removeSession(session);
+    session.region.removeSession(session, clock.getNowMillis());
     revoker.recordDeparture(session);
   }
 

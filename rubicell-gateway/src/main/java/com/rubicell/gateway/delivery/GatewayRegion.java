@@ -16,6 +16,9 @@ final class GatewayRegion {
   /** Covers a battery's backoff of up to 1 s, its handshake and its lookup. */
   private static final int HANDOVER_MILLIS = 3000;
 
+  /** A battery's monitors are kept for this long without a session. Their evidence is then old. */
+  private static final int ROW_RETENTION_MILLIS = 300_000;
+
   private record Handover(int row, long endMillis) {}
 
   final int regionIndex;
@@ -61,12 +64,12 @@ final class GatewayRegion {
     hasNewBattery = true;
   }
 
-  void removeSession(BatterySession session) {
+  void removeSession(BatterySession session, long nowMillis) {
     if (totals.examinedRows.get(session.row)) {
       // The sums cannot drop one battery, so the other sessions are examined again.
       totals = new RegionTotals();
     }
-    table.removeSession(session.row);
+    table.removeSession(session.row, nowMillis);
     rosterRows.clear(session.row);
     hasRosterChanged = true;
   }
@@ -122,6 +125,15 @@ final class GatewayRegion {
       int row = handovers.removeFirst().row();
       rosterRows.set(row, table.attachedRows.get(row));
       hasRosterChanged = true;
+    }
+  }
+
+  /** Keeps the table in proportion to the present batteries, however many have ever attached. */
+  void removeUnusedRows(long nowMillis) {
+    BitSet rows = table.removeRowsDetachedBefore(nowMillis - ROW_RETENTION_MILLIS);
+    rows.stream().forEach(queue::removeRow);
+    if (current != null) {
+      current.removeRows(rows);
     }
   }
 

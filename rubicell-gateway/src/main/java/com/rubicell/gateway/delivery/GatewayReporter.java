@@ -143,6 +143,9 @@ final class GatewayReporter {
   private void finishTick() {
     for (GatewayRegion region : regions) {
       region.expireHandovers(clock.getNowMillis());
+      if (areTotalsDue(region)) {
+        region.removeUnusedRows(clock.getNowMillis());
+      }
       region.deprioritizeOverdueBatteries(clock.getNowMillis() - clock.getInputLagMillis());
       if (areTotalsDue(region) || region.hasRosterChanged) {
         publishRoster(region);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The columns of one region's batteries on this gateway. Work for a whole region reads only these,
  * because each session would cost it several cache misses; see journal/delivery-cost.md.
  *
- * <p>A battery gets the next row when it first attaches, and keeps it between its sessions.
+ * <p>A battery gets a row when it attaches, and keeps it for a time after its session.
  */
 final class SessionTable {
   static final int NO_STEADY_WATTS = Integer.MIN_VALUE;
@@ -38,7 +38,10 @@ final class SessionTable {
   /** The last limits of each session that had any when it was examined. */
   byte[] powerLimits = {};
 
-  /** The low 32 bits of the gateway time at which each session's next status is late. */
+  /**
+   * The low 32 bits of the gateway time at which each session's next status is late, or at which it
+   * ended.
+   */
   int[] statusDeadlinesMillis = {};
 
   /** The constant power that was last sent. It only orders a fan-out, so it may be outdated. */
@@ -52,6 +55,8 @@ final class SessionTable {
   IdentityMonitor[] identities = {};
 
   private final Int2IntOpenHashMap rowByOffset = new Int2IntOpenHashMap();
+  private final BitSet usedRows = new BitSet();
+  private final BitSet unsortedRows = new BitSet();
 
   /** Each element is an offset in the high half and its row in the low half. */
   private long[] sortedKeys = {};
@@ -60,13 +65,16 @@ final class SessionTable {
   private int[] lastRosterRows = {};
 
   int getRowCount() {
-    return rowByOffset.size();
+    return usedRows.length();
   }
 
   /** Returns the row of {@code offset}, which it adds if necessary. */
   int internOffset(int offset) {
-    int row = rowByOffset.getOrDefault(offset, getRowCount());
-    if (row == getRowCount()) {
+    int row = rowByOffset.getOrDefault(offset, -1);
+    if (row < 0) {
+      row = usedRows.nextClearBit(0);
+      usedRows.set(row);
+      unsortedRows.set(row);
       if (row == offsets.length) {
         growColumns(row + row / 2 + 8);
       }
@@ -76,6 +84,23 @@ final class SessionTable {
       identities[row] = new IdentityMonitor();
     }
     return row;
+  }
+
+  /** Frees and returns the rows that have had no session since {@code timeMillis}. */
+  BitSet removeRowsDetachedBefore(long timeMillis) {
+    BitSet rows = selectRowsBefore(timeMillis);
+    rows.and(usedRows);
+    rows.andNot(attachedRows);
+    if (!rows.isEmpty()) {
+      rows.stream().forEach(row -> rowByOffset.remove(offsets[row]));
+      usedRows.andNot(rows);
+      unsortedRows.andNot(rows);
+      assignedRows.andNot(rows);
+      sortedKeys = Arrays.stream(sortedKeys).filter(key -> !rows.get((int) key)).toArray();
+      lastRosterOffsets = new int[0];
+      lastRosterRows = lastRosterOffsets;
+    }
+    return rows;
   }
 
   /** Returns the row of each offset, without copying. They change only with the roster. */
@@ -90,12 +115,14 @@ final class SessionTable {
 
   /** Returns {@code rows} by ascending offset. */
   int[] sortRowsByOffset(BitSet rows) {
-    int sortedCount = sortedKeys.length;
-    if (sortedCount < getRowCount()) {
-      sortedKeys = Arrays.copyOf(sortedKeys, getRowCount());
-      for (int row = sortedCount; row < sortedKeys.length; row++) {
-        sortedKeys[row] = (long) offsets[row] << Integer.SIZE | row;
+    if (!unsortedRows.isEmpty()) {
+      int sortedCount = sortedKeys.length;
+      sortedKeys = Arrays.copyOf(sortedKeys, sortedCount + unsortedRows.cardinality());
+      for (int index = sortedCount, row = -1; index < sortedKeys.length; index++) {
+        row = unsortedRows.nextSetBit(row + 1);
+        sortedKeys[index] = (long) offsets[row] << Integer.SIZE | row;
       }
+      unsortedRows.clear();
       // The second sort then only merges two runs.
       Arrays.sort(sortedKeys, sortedCount, sortedKeys.length);
       Arrays.sort(sortedKeys);
@@ -117,14 +144,19 @@ final class SessionTable {
 
   /** Returns the sessions whose status was due before {@code inputMillis}. */
   BitSet selectLateRows(long inputMillis) {
+    BitSet rows = selectRowsBefore(inputMillis);
+    rows.and(attachedRows);
+    return rows;
+  }
+
+  private BitSet selectRowsBefore(long timeMillis) {
     var rows = new BitSet(0);
     int[] deadlinesMillis = statusDeadlinesMillis;
     for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
-      if ((int) inputMillis - deadlinesMillis[row] > 0) {
+      if ((int) timeMillis - deadlinesMillis[row] > 0) {
         rows.set(row);
       }
     }
-    rows.and(attachedRows);
     return rows;
   }
 
@@ -145,7 +177,8 @@ final class SessionTable {
     }
   }
 
-  void removeSession(int row) {
+  void removeSession(int row, long nowMillis) {
+    statusDeadlinesMillis[row] = (int) nowMillis;
     WriteGroup group = groups[row];
     if (group != null) {
       group.removeMember(groupPositions[row]);

@@ -84,6 +84,11 @@ final class SetpointBatch {
     return rows.get(row);
   }
 
+  void removeRows(BitSet removedRows) {
+    rows.andNot(removedRows);
+    heldRows.andNot(removedRows);
+  }
+
   BitSet copyRows() {
     return (BitSet) rows.clone();
   }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** The columns of one region that a split reads, by region offset. An offset is never reused. */
 public final class Region {
@@ -240,7 +239,11 @@ public final class Region {
    */
   public int[] countByState() {
     int[] counts = stateCounts.clone();
-    streamOffsetsOutOfService().forEach(offset -> counts[getCategory(offset)]--);
+    for (BitSet offsets : List.of(vacatedOffsets, excludedOffsets)) {
+      for (int i = offsets.nextSetBit(0); i >= 0; i = offsets.nextSetBit(i + 1)) {
+        counts[getCategory(i)]--;
+      }
+    }
     return counts;
   }
 
@@ -274,10 +277,6 @@ public final class Region {
    */
   public BitSet takeChangedOffsets() {
     return classes.takeChangedOffsets();
-  }
-
-  private IntStream streamOffsetsOutOfService() {
-    return IntStream.concat(vacatedOffsets.stream(), excludedOffsets.stream());
   }
 
   /** Returns the rated power that is not dispatched because its links are too slow. */

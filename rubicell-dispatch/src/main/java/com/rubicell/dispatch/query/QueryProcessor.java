@@ -7,6 +7,7 @@ import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.request.DispatchEvent;
@@ -23,15 +24,18 @@ import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.BookingPlanner;
+import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.RegionConditions;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.RecordCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -60,6 +64,7 @@ public final class QueryProcessor {
   private final DeliveryCoordinator delivery;
   private final SealCoordinator seals;
   private final RegionConditions conditions;
+  private final ParallelLoop parallelLoop;
 
   private final PacedQueue generalQueries = new PacedQueue();
 
@@ -91,28 +96,51 @@ public final class QueryProcessor {
           log.getTimeMillis(),
           (query, responders) -> {
             isPausing = true;
-            return query instanceof DispatchRequest.GetFleet fleetQuery && this == capacityQueries
-                ? continueCapacityQuery(fleetQuery, responders, new ArrayList<>())
-                : answerQuery(query, createReply(query), responders);
+            return switch (query) {
+              case DispatchRequest.GetFleet fleetQuery when this == capacityQueries ->
+                  continueQuery(
+                      query,
+                      responders,
+                      new ArrayList<RegionCapacity>(),
+                      regionIndex -> computeCapacity(regionIndex, fleetQuery),
+                      capacities -> describeFleet(capacities::get));
+              case DispatchRequest.ListWarnings _ ->
+                  continueQuery(
+                      query,
+                      responders,
+                      new ArrayList<List<String>>(),
+                      QueryProcessor.this::listWarnings,
+                      lists ->
+                          new DispatchReply.Warnings(
+                              lists.stream().flatMap(List::stream).toList()));
+              default -> answerQuery(query, createReply(query), responders);
+            };
           });
     }
 
-    /** Adds the next regions to {@code capacities}. The pauses between its tasks are shorter. */
-    private long continueCapacityQuery(
-        DispatchRequest.GetFleet query,
+    /** Adds the next regions to {@code results}. The pauses between its tasks are shorter. */
+    private <T> long continueQuery(
+        DispatchRequest.Query query,
         List<Consumer<DispatchReply>> responders,
-        List<RegionCapacity> capacities) {
-      while (capacities.size() < state.getRegionCount()) {
-        long stepCount = BookingPlanner.countProjectionSteps(planners);
+        List<T> results,
+        IntFunction<T> regionProjector,
+        Function<List<T>, DispatchReply> replyFactory) {
+      long stepCount = 0;
+      while (results.size() < state.getRegionCount()) {
         if (stepCount >= MAX_PROJECTION_STEPS_PER_TASK) {
           planners.clear();
           long pauseNanos = stepCount * PAUSE_NANOS_PER_PROJECTION_STEP;
-          log.schedule(pauseNanos / 4, () -> continueCapacityQuery(query, responders, capacities));
+          log.schedule(
+              pauseNanos / 4,
+              () -> continueQuery(query, responders, results, regionProjector, replyFactory));
           return pauseNanos;
         }
-        capacities.add(computeCapacity(capacities.size(), query));
+        int plannerCount = planners.size();
+        results.add(regionProjector.apply(results.size()));
+        stepCount +=
+            BookingPlanner.countProjectionSteps(planners.subList(plannerCount, planners.size()));
       }
-      return answerQuery(query, describeFleet(capacities::get), responders);
+      return answerQuery(query, replyFactory.apply(results), responders);
     }
 
     /** Returns the length of the pause that follows. */
@@ -135,7 +163,9 @@ public final class QueryProcessor {
       DispatchState state,
       DeliveryCoordinator delivery,
       SealCoordinator seals,
-      RegionConditions conditions) {
+      RegionConditions conditions,
+      ParallelLoop parallelLoop) {
+    this.parallelLoop = parallelLoop;
     this.conditions = conditions;
     this.log = log;
     this.state = state;
@@ -268,8 +298,7 @@ public final class QueryProcessor {
       case DispatchRequest.ListRestrictions restrictionQuery ->
           RestrictionQueries.listRestrictions(state, restrictionQuery, log.getTimeMillis());
       case DispatchRequest.ListWarnings _ ->
-          RegionWarnings.listWarnings(
-              state, createPlanner(log.getTimeMillis()), log.getTimeMillis());
+          throw new IllegalArgumentException("ListWarnings is answered region by region");
       case DispatchRequest.ListRevocations(int offset) ->
           new DispatchReply.RevocationKeys(
               state.getRegistry().getRevocationKeys().stream()
@@ -344,8 +373,36 @@ public final class QueryProcessor {
             : 0);
   }
 
+  private List<String> listWarnings(int regionIndex) {
+    long timeMillis = log.getTimeMillis();
+    return RegionWarnings.listWarnings(state, createPlanner(timeMillis), regionIndex, timeMillis);
+  }
+
+  /** Describes the fleet with its capacities from now. {@code query} must have no start. */
   public DispatchReply.FleetStatus describeFleet(DispatchRequest.GetFleet query) {
-    return describeFleet(regionIndex -> computeCapacity(regionIndex, query));
+    long timeMillis = log.getTimeMillis();
+    long durationMillis = query.durationSeconds() * 1000L;
+    LimitedRegion[] regions = new LimitedRegion[state.getRegionCount()];
+    Arrays.setAll(
+        regions,
+        i -> SetpointLimits.limitRegion(state, i, timeMillis, timeMillis + durationMillis));
+    long[][] watts = new long[Direction.values().length][regions.length];
+    parallelLoop
+        .selectFor(state.getFleet().getBatteryCount())
+        .runIterations(
+            regions.length,
+            i -> {
+              for (Direction direction : Direction.values()) {
+                watts[direction.ordinal()][i] =
+                    regions[i].computeCapacity(direction, durationMillis).totalWatts();
+              }
+            });
+    var planner = new BookingPlanner(state, state.getSchedule(), conditions, timeMillis);
+    return describeFleet(
+        i ->
+            new RegionCapacity(
+                planner.deductUncontrolledOutput(i, Direction.EXPORT, timeMillis, watts[0][i]),
+                planner.deductUncontrolledOutput(i, Direction.IMPORT, timeMillis, watts[1][i])));
   }
 
   /** Everything but the capacities belongs to the reply's index and time. */

@@ -3,7 +3,6 @@ package com.rubicell.dispatch.query;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.market.MarketLedger;
-import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
 import java.time.Instant;
@@ -15,36 +14,34 @@ import java.util.OptionalLong;
 final class RegionWarnings {
   private RegionWarnings() {}
 
-  static DispatchReply.Warnings listWarnings(
-      DispatchState state, BookingPlanner planner, long timeMillis) {
+  static List<String> listWarnings(
+      DispatchState state, BookingPlanner planner, int regionIndex, long timeMillis) {
     OptionalLong marketPeriod =
         findNextMarketPeriod(state.getMarket(), state.getPeriod(timeMillis) + 1);
     List<String> messages = new ArrayList<>();
-    for (int regionIndex = 0; regionIndex < state.getRegionCount(); regionIndex++) {
-      Region region = state.getFleet().getRegion(regionIndex);
-      List<Schedule.Level> bookings = planner.listUndeliverableBookings(regionIndex);
-      if (!bookings.isEmpty()) {
-        long firstIndex = bookings.getFirst().instructionIndex();
-        messages.add(
-            "region "
-                + region.getRegionId()
-                + " lacks the power or energy for "
-                + bookings.size()
-                + " of its bookings, starting with '"
-                + state.getEvents().findInstructionId(firstIndex).orElse("#" + firstIndex)
-                + "'; they are settled as accepted unless the operator amends or cancels them");
-      }
-      if (marketPeriod.isPresent()
-          && state.getMarket().getFirstPricedPeriod(regionIndex) > marketPeriod.getAsLong()) {
-        messages.add(
-            "region "
-                + region.getRegionId()
-                + " has no bid and offer prices for gb-balancing at "
-                + Instant.ofEpochMilli(state.getPeriodStartMillis(marketPeriod.getAsLong()))
-                + ", and refuses instructions until 'rubicell market bid-offer-prices' imports them");
-      }
+    Region region = state.getFleet().getRegion(regionIndex);
+    List<Schedule.Level> bookings = planner.listUndeliverableBookings(regionIndex);
+    if (!bookings.isEmpty()) {
+      long firstIndex = bookings.getFirst().instructionIndex();
+      messages.add(
+          "region "
+              + region.getRegionId()
+              + " lacks the power or energy for "
+              + bookings.size()
+              + " of its bookings, starting with '"
+              + state.getEvents().findInstructionId(firstIndex).orElse("#" + firstIndex)
+              + "'; they are settled as accepted unless the operator amends or cancels them");
     }
-    return new DispatchReply.Warnings(messages);
+    if (marketPeriod.isPresent()
+        && state.getMarket().getFirstPricedPeriod(regionIndex) > marketPeriod.getAsLong()) {
+      messages.add(
+          "region "
+              + region.getRegionId()
+              + " has no bid and offer prices for gb-balancing at "
+              + Instant.ofEpochMilli(state.getPeriodStartMillis(marketPeriod.getAsLong()))
+              + ", and refuses instructions until 'rubicell market bid-offer-prices' imports them");
+    }
+    return messages;
   }
 
   private static OptionalLong findNextMarketPeriod(MarketLedger market, long firstPeriod) {

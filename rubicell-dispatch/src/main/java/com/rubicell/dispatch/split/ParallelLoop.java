@@ -9,5 +9,13 @@ public interface ParallelLoop {
   ParallelLoop SEQUENTIAL =
       (iterationCount, body) -> IntStream.range(0, iterationCount).forEach(body);
 
+  /** Below this, waking other threads costs more than it saves. */
+  int MIN_PARALLEL_BATTERY_COUNT = 150_000;
+
   void runIterations(int iterationCount, IntConsumer body);
+
+  /** Returns the loop for a pass over this many batteries or setpoints. */
+  default ParallelLoop selectFor(long batteryCount) {
+    return batteryCount >= MIN_PARALLEL_BATTERY_COUNT ? this : SEQUENTIAL;
+  }
 }

@@ -32,9 +32,6 @@ public final class Splitter {
   /** The shortest time for which a re-split requires a battery to hold its setpoint. */
   static final long MIN_HORIZON_MILLIS = 10_000;
 
-  /** Below this, waking other threads costs more than it saves. */
-  private static final int MIN_PARALLEL_SETPOINT_COUNT = 150_000;
-
   /**
    * Batteries take about this long to respond, so a level that follows sooner need not be reached
    * fast.
@@ -548,9 +545,6 @@ public final class Splitter {
       return ParallelLoop.SEQUENTIAL;
     }
     int batteryCount = Arrays.stream(regionIndexes).map(state::getBatteryCount).sum();
-    return batteryCount * Arrays.stream(profile.watts()).distinct().count()
-            >= MIN_PARALLEL_SETPOINT_COUNT
-        ? parallelLoop
-        : ParallelLoop.SEQUENTIAL;
+    return parallelLoop.selectFor(batteryCount * Arrays.stream(profile.watts()).distinct().count());
   }
 }

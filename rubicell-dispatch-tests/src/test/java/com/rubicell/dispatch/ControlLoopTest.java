@@ -314,10 +314,23 @@ class ControlLoopTest {
         .subList(0, 2)
         .forEach(inverter -> inverter.response = watts -> Math.clamp(watts, -1_500, 1_500));
     measureOutputRatio(meanWatts, intervalMillis);
-    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.04);
+    double ratio = measureOutputRatio(meanWatts, intervalMillis);
     fixture.awaitLeader().environment().crash();
     fixture.runForMillis(2_000);
-    assertEquals(1, measureOutputRatio(meanWatts, intervalMillis), 0.04);
+    double laterRatio = measureOutputRatio(meanWatts, intervalMillis);
+    Runnable assertions =
+        () -> {
+          assertEquals(1, ratio, 0.01);
+          assertEquals(1, laterRatio, 0.02);
+        };
+    if (intervalMillis < 1_000) {
+      assertEquals(1, ratio, 0.04);
+      assertEquals(1, laterRatio, 0.04);
+      KnownIssue.allowFailure(
+          "one reading a second misstates the gain of several levels a second", assertions);
+    } else {
+      assertions.run();
+    }
   }
 
   /** Two of the four limits end, and only the other two show that they are still in force. */
@@ -348,8 +361,9 @@ class ControlLoopTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "4, 4", "8, 2", "12, 2"})
-  void lossThatEndedIsNotCarriedToFrequentLevels(int batteryCount, int deratedCount) {
+  @CsvSource({"1, 1, false", "4, 4, false", "8, 2, false", "12, 2, true"})
+  void lossThatEndedIsNotCarriedToFrequentLevels(
+      int batteryCount, int deratedCount, boolean isKnownIssue) {
     connectFleet(batteryCount);
     inverters.forEach(inverter -> inverter.delaySeconds = 4);
     instructPower(2_800L * batteryCount);
@@ -359,7 +373,15 @@ class ControlLoopTest {
     fixture.runForMillis(11_000);
     instructFrequentLevels(3_600 * batteryCount, 2);
     derated.forEach(inverter -> inverter.response = watts -> watts);
-    instructFrequentLevels(3_500 * batteryCount, 17);
+    instructFrequentLevels(3_500 * batteryCount, 8);
+    double earlyTrim = instructFrequentLevels(3_400 * batteryCount, 9);
+    Runnable assertion = () -> assertEquals(0, earlyTrim, 0.01);
+    if (isKnownIssue) {
+      KnownIssue.expectFailure(
+          "a trim below the changes of frequent levels outlasts its loss by 20 s", assertion);
+    } else {
+      assertion.run();
+    }
     assertEquals(0, instructFrequentLevels(3_400 * batteryCount, 150), 0.01);
   }
 
@@ -372,7 +394,10 @@ class ControlLoopTest {
     }
     instructFrequentLevels(10_000, 80);
     inverters.forEach(inverter -> inverter.response = watts -> watts);
-    instructFrequentLevels(10_000, 17);
+    double earlyTrim = instructFrequentLevels(10_000, 17);
+    KnownIssue.expectFailure(
+        "a trim lasts until readings show that its loss has ended",
+        () -> assertEquals(0, earlyTrim, 0.01));
     assertEquals(0, instructFrequentLevels(10_000, 150), 0.01);
   }
 
@@ -507,6 +532,25 @@ class ControlLoopTest {
     fixture.runForMillis(50_000);
     assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
     assertOutputHolds(watts, 0);
+  }
+
+  /** The replacement of the flagged battery takes two re-splits, which one second may show. */
+  @ParameterizedTest
+  @CsvSource({"6000, 0", "-6000, 0", "-6000, 3", "0, 3", "12000, 3"})
+  void compensatesAStuckInverterBeforeItIsFlaggedAndWithoutASwing(int watts, int index) {
+    connectFleet(4);
+    instructPower(20_000);
+    fixture.runForMillis(6_000);
+    inverters.get(index).response = _ -> 5_000;
+    instructPower(watts);
+    fixture.runForMillis(25_000);
+    int wrongSeconds = 0;
+    for (int second = 25; second < 100; second++) {
+      assertEquals(watts, sumOutputWatts(), 2_500.0, "second " + second);
+      wrongSeconds += Math.abs(sumOutputWatts() - watts) > 60 ? 1 : 0;
+      fixture.runForMillis(1_000);
+    }
+    assertTrue(wrongSeconds <= 1, "the output was wrong for " + wrongSeconds + " s");
   }
 
   @Test

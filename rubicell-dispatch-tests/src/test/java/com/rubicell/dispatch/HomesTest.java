@@ -101,6 +101,83 @@ class HomesTest {
     assertEquals(1_000, inverters.getFirst().outputWatts);
   }
 
+  /** The batteries ramp down slowly after leases that the new gateway never saw. */
+  @Test
+  void takesTheEndOfAnotherGatewaysSetpointForNoHome() {
+    connectHomes(10, _ -> 0);
+    inverters.forEach(inverter -> inverter.rampWattsPerSecond = 200);
+    instructPower(50_000);
+    fixture.runForMillis(30_000);
+    fixture.restartGateway();
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "cease", fixture.simulation.getTimeMillis(), List.of("north"), 0, 0, 1));
+    reconnectHomes();
+    fixture.runForMillis(12_000);
+    instructPower(2_500);
+    fixture.runForMillis(2_000);
+    assertEquals(2_500, fixture.sumPowerWatts("north"));
+    assertEquals(1, countHeld());
+  }
+
+  @Test
+  void compensatesOneStuckInverterAmongHomesThroughAGatewayRestart() {
+    int[] homeWatts = {-2_500, 300, 700, 2_000, 700};
+    connectHomes(20, index -> index == 0 ? 5_000 : homeWatts[index % homeWatts.length]);
+    inverters.getFirst().response = _ -> 5_000;
+    instructPower(-10_000);
+    assertOutputHolds(-10_000, 25, 45);
+    fixture.runForMillis(20_000);
+    fixture.restartGateway();
+    fixture.runForMillis(6_000);
+    reconnectHomes();
+    for (int second = 0; second < 20; second++) {
+      fixture.runForMillis(1_000);
+      assertEquals(-10_000, sumOutputWatts(), 20_000.0, "second " + second);
+    }
+    assertOutputHolds(-10_000, 0, 10);
+    instructPower(60_000);
+    assertOutputHolds(60_000, 30, 100);
+  }
+
+  @Test
+  void coversTheExclusionOfHomesThatARestartedGatewayDoesNotKnow() {
+    for (int index = 0; index < 30; index++) {
+      inverters.add(new TestInverter());
+      inverters.getLast().homeWatts = 200 + 40 * index;
+      inverters.getLast().meterStepJoules = index % 3 == 0 ? 3_600 : 1;
+    }
+    fixture.importRows(DispatchFixture.createRows("north", inverters.size()), false);
+    reconnectHomes();
+    fixture.runForMillis(30_000);
+    instructPower(80_000);
+    fixture.runForMillis(20_000);
+    fixture.restartGateway();
+    reconnectHomes();
+    fixture.runForMillis(30_000);
+    instructPower(10_000);
+    fixture.runForMillis(30_000);
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test",
+            DispatchRequest.BatteryAction.EXCLUDE,
+            List.of("north-0", "north-1", "north-2")));
+    for (int second = 0; second < 30; second++) {
+      fixture.runForMillis(1_000);
+      assertEquals(10_000, sumOutputWatts(), 2_000.0, "second " + second);
+    }
+  }
+
+  private void reconnectHomes() {
+    for (int index = 0; index < inverters.size(); index++) {
+      fixture.connectInverter("north-" + index, inverters.get(index));
+    }
+  }
+
+  private int sumOutputWatts() {
+    return inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
+  }
+
   private void connectHomes(int batteryCount, IntUnaryOperator homeWattsByIndex) {
     fixture.importRows(DispatchFixture.createRows("north", batteryCount), false);
     for (int index = 0; index < batteryCount; index++) {
@@ -126,10 +203,7 @@ class HomesTest {
     fixture.runForMillis(firstSecond * 1000L + 100);
     for (int second = firstSecond; second <= lastSecond; second++) {
       assertEquals(
-          expectedWatts,
-          inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum(),
-          Math.abs(expectedWatts) / 100.0,
-          "second " + second);
+          expectedWatts, sumOutputWatts(), Math.abs(expectedWatts) / 100.0, "second " + second);
       fixture.runForMillis(1000);
     }
   }

@@ -12,11 +12,17 @@ final class HomeEstimate {
   /** The mean home power is kept while it is wrong by less than this fraction of itself. */
   private static final int HOME_DEADBAND_DIVISOR = 16;
 
+  /** A change of the released output by this fraction of the level is not worth a re-split. */
+  private static final int LEVEL_DEADBAND_DIVISOR = 500;
+
+  private Correction selected = Correction.NONE;
+
   /** The output of the released batteries while {@link #heldCount} are held. */
   private long releasedWatts;
 
   private int heldCount;
   private long displacedWatts;
+  private int unknownCount;
   private int homeWatts;
 
   /** Whether {@link #displacedWatts} is that of the previous sample. */
@@ -37,16 +43,29 @@ final class HomeEstimate {
     return releasedWatts + (long) homeWatts * heldCount;
   }
 
+  /** Returns a correction without a trim, which is the previous one if that is near enough. */
+  Correction selectCorrection(long levelWatts) {
+    if (selected.homeWatts() != homeWatts
+        || Math.abs(selected.releasedWatts() - getUnheldWatts())
+            > Math.abs(levelWatts) / LEVEL_DEADBAND_DIVISOR) {
+      selected = new Correction(0, getUnheldWatts(), homeWatts);
+    }
+    return selected;
+  }
+
   long getReleasedWatts() {
     return releasedWatts;
   }
 
   /** {@code history} must already have the sample with {@code homes}. */
   void updateEstimate(OutputHistory history, RegionOutput.Homes homes) {
-    if (homes.knownCount() > 0) {
+    // After a gateway's restart, the few known homes are those that cannot be held.
+    if (2 * homes.knownCount() > history.countRecentBatteries()) {
       long meanWatts = homes.knownWatts() / homes.knownCount();
       if (Math.abs(meanWatts - homeWatts) * HOME_DEADBAND_DIVISOR > Math.abs(homeWatts)) {
-        homeWatts = Math.abs(meanWatts) < Capacity.MIN_WATTS ? 0 : (int) meanWatts;
+        int newHomeWatts = Math.abs(meanWatts) < Capacity.MIN_WATTS ? 0 : (int) meanWatts;
+        displacedWatts += ((long) newHomeWatts - homeWatts) * unknownCount;
+        homeWatts = newHomeWatts;
       }
     }
     OutputHistory.Bounds bounds = history.boundUnheldWatts(homeWatts);
@@ -61,6 +80,7 @@ final class HomeEstimate {
             : getUnheldWatts() - (long) homeWatts * homes.heldCount() + newDisplacedWatts;
     releasedWatts = bounds.correctValue(unheldWatts) - newDisplacedWatts;
     heldCount = homes.heldCount();
+    unknownCount = homes.unknownCount();
     displacedWatts = newDisplacedWatts;
     isSynchronized = true;
   }

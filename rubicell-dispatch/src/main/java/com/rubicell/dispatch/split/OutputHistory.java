@@ -40,7 +40,7 @@ final class OutputHistory {
   /** A gain that is wrong by less is not worth an entry. Settlement's default tolerance is 2%. */
   private static final long GAIN_DEADBAND = GAIN_SCALE / 1000;
 
-  /** Overdue batteries count as lost while the late ones have at most 1/10 of the power. */
+  /** Overdue batteries count as lost while at most 1/10 of the held ones are late. */
   private static final int MAX_LATE_DIVISOR = 10;
 
   private final Sample[] samples = new Sample[CAPACITY];
@@ -59,7 +59,6 @@ final class OutputHistory {
       long stepJoules,
       long unheldWatts,
       int unknownCount,
-      long releasedStepJoules,
       int reportingCount) {}
 
   /**
@@ -107,10 +106,8 @@ final class OutputHistory {
 
   /** Returns whether so few batteries are late that those count as lost. */
   static boolean countsLateAsLost(RegionOutput output) {
-    RegionOutput.Response response = output.response();
     // If many batteries are late, that is no failure of a few, and they will all respond.
-    return (response.overdueWatts() + response.slowWatts()) * MAX_LATE_DIVISOR
-        <= Math.abs(response.commandWatts() + output.unresponsive().commandWatts());
+    return output.response().lateCount() * MAX_LATE_DIVISOR <= output.homes().heldCount();
   }
 
   void addSample(RegionOutput output, int reportingCount) {
@@ -130,7 +127,6 @@ final class OutputHistory {
                 + homes.displacedWatts()
                 + (isLateLost ? output.unresponsive().outputWatts() : 0),
             homes.unknownCount(),
-            estimateStepJoules(homes.coarseReleasedCount()),
             reportingCount);
     nextIndex = (nextIndex + 1) % CAPACITY;
     sampleCount = Math.min(sampleCount + 1, CAPACITY);
@@ -148,10 +144,7 @@ final class OutputHistory {
    */
   Bounds boundUnheldWatts(int homeWatts) {
     Bounds bounds = Bounds.NONE;
-    long reportingCount = 0;
-    for (int age = 0; age < Math.min(sampleCount, RECONNECTION_SECONDS); age++) {
-      reportingCount = Math.max(reportingCount, getSample(age).reportingCount());
-    }
+    long reportingCount = countRecentBatteries();
     var window = new Window();
     for (int age = 0; age < Math.min(sampleCount, MAX_WINDOW_LENGTH); age++) {
       if (100L * getSample(age).reportingCount() < MIN_REPORTING_PERCENT * reportingCount) {
@@ -160,9 +153,7 @@ final class OutputHistory {
       Sample sample = getSample(age);
       if (window.addValue(sample.unheldWatts() + (long) homeWatts * sample.unknownCount())) {
         long meanWatts = window.sum / window.length;
-        long marginWatts =
-            Math.ceilDiv(
-                Math.max(window.getRange(), getSample(0).releasedStepJoules()), window.length);
+        long marginWatts = Math.ceilDiv(window.getRange(), window.length);
         var next =
             new Bounds(meanWatts - marginWatts, meanWatts, meanWatts, meanWatts + marginWatts);
         if (!bounds.overlaps(next)) {
@@ -174,6 +165,15 @@ final class OutputHistory {
     return bounds;
   }
 
+  /** Returns the most batteries that a recent sample had. */
+  int countRecentBatteries() {
+    int reportingCount = 0;
+    for (int age = 0; age < Math.min(sampleCount, RECONNECTION_SECONDS); age++) {
+      reportingCount = Math.max(reportingCount, getSample(age).reportingCount());
+    }
+    return reportingCount;
+  }
+
   /** Also discards the samples from before a change of the gain. */
   GainEvidence boundGain() {
     var evidence = new GainEvidence(Bounds.NONE, 0, 0);
@@ -181,6 +181,7 @@ final class OutputHistory {
     var errors = new Window();
     var outputs = new Window();
     var commands = new Window();
+    long leastWatts = Long.MAX_VALUE;
     long minJoules = 0;
     long maxJoules = 0;
     int changeCount = 0;
@@ -191,7 +192,9 @@ final class OutputHistory {
       if (sign * sample.commandWatts() < Capacity.MIN_WATTS) {
         break;
       }
-      minJoules += sign * (sign > 0 ? sample.minCommandWatts() : sample.maxCommandWatts());
+      long lowerWatts = sign * (sign > 0 ? sample.minCommandWatts() : sample.maxCommandWatts());
+      minJoules += lowerWatts;
+      leastWatts = Math.min(leastWatts, lowerWatts);
       maxJoules += sign * (sign > 0 ? sample.maxCommandWatts() : sample.minCommandWatts());
       changeCount += age > 0 && sample.commandWatts() != getSample(age - 1).commandWatts() ? 1 : 0;
       responseJoules += sample.responseJoules();
@@ -228,7 +231,7 @@ final class OutputHistory {
           new GainEvidence(
               evidence.bounds().intersect(next),
               Proportions.scaleValue(
-                  commands.min, Math.clamp(outputs.sum, 0, commands.sum), commands.sum),
+                  Math.max(0, leastWatts), Math.clamp(outputs.sum, 0, commands.sum), commands.sum),
               commands.max);
     }
     return evidence;

@@ -39,6 +39,12 @@ public record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
   void reachLevel(SetpointColumn column, Capacity capacity, long levelWatts) {
     long[] wattsByLinkClass = capacity.sumByLinkClass();
     long preferredWatts = Arrays.stream(wattsByLinkClass).skip(MIN_PREFERRED_LINK_CLASS).sum();
+    int minLinkClass = MIN_PREFERRED_LINK_CLASS;
+    // When most inverters are at a limit, equal shares stay below it.
+    if (wattsByLinkClass[RegionAvailability.MARGINAL_LINK_CLASS] > preferredWatts) {
+      minLinkClass = RegionAvailability.MARGINAL_LINK_CLASS;
+      preferredWatts += wattsByLinkClass[minLinkClass];
+    }
     int load =
         (int)
             Math.min(FULL_LOAD, Math.ceilDiv(FULL_LOAD * levelWatts, Math.max(1, preferredWatts)));
@@ -46,7 +52,7 @@ public record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
       column.approachLevel(
           levelWatts,
           capacity.computeTargets(
-              MIN_PREFERRED_LINK_CLASS, isNewLevel ? Math.max(STEADY_LOAD, load) : STEADY_LOAD));
+              minLinkClass, isNewLevel ? Math.max(STEADY_LOAD, load) : STEADY_LOAD));
     } else if (load >= EMERGENCY_LOAD
         && needsLongLinks(column, capacity, wattsByLinkClass, levelWatts)) {
       // Long links become base load at once, so that later changes need only the shortest.

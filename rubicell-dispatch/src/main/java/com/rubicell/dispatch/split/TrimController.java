@@ -6,12 +6,11 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 
 /**
@@ -38,7 +37,7 @@ public final class TrimController implements Correction.Source {
 
   private final DispatchState state;
   private final IntFunction<RegionTelemetry> telemetrySource;
-  private final Map<Integer, RegionLoop> loopByRegion = new TreeMap<>();
+  private final RegionTable<RegionLoop> loopByRegion = new RegionTable<>();
 
   private static final class RegionLoop {
     private final OutputHistory history = new OutputHistory();
@@ -127,20 +126,20 @@ public final class TrimController implements Correction.Source {
               / Math.max(Math.abs(requiredWatts), Math.abs(loop.followedWatts));
     }
     thousandths = Math.max(thousandths, 1000 * GAIN_SCALE / MAX_GAIN - 1000);
+    Correction homes =
+        hasHomes ? loop.homes.selectCorrection(level.computeWatts(timeMillis)) : Correction.NONE;
+    int batteryCount = state.getBatteryCount(regionIndex);
     for (long levelWatts : level.watts()) {
-      // Holding batteries moves the released output anywhere between none and all of the homes'.
+      // The split may hold any number of batteries.
       long watts =
-          hasHomes
-              ? Math.max(Math.abs(levelWatts), Math.abs(levelWatts - loop.homes.getUnheldWatts()))
-              : Math.abs(levelWatts);
+          Math.max(
+              Math.abs(levelWatts - homes.releasedWatts()),
+              Math.abs(levelWatts - homes.applyHeldCount(batteryCount).releasedWatts()));
       // The bound counts whole kilowatts, and interpolated points must fit it too.
-      long maxTrimWatts =
-          RegionSplit.computeMaxTrimWatts(watts, state.getBatteryCount(regionIndex)) - 1000;
+      long maxTrimWatts = RegionSplit.computeMaxTrimWatts(watts, batteryCount) - 1000;
       thousandths = Math.min(thousandths, 1000 * maxTrimWatts / Math.max(1, watts));
     }
-    return hasHomes
-        ? new Correction((int) thousandths, loop.homes.getUnheldWatts(), loop.homes.getHomeWatts())
-        : new Correction((int) thousandths, 0, 0);
+    return new Correction((int) thousandths, homes.releasedWatts(), homes.homeWatts());
   }
 
   private int countFailedBatteries(int regionIndex) {

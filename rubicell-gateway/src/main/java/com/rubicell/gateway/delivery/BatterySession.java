@@ -185,6 +185,9 @@ public final class BatterySession {
     }
     readingMillis = statusMillis;
     meteredWatts = joules;
+    if (instructionIndex != 0 && !state.isCommanded()) {
+      monitor.recordUnknownCommand(second, joules);
+    }
     if (hasKnownCommand()) {
       monitor.recordReading(
           second,
@@ -250,8 +253,13 @@ public final class BatterySession {
         RegionAvailability.CHARGE_LEVEL_COUNT
             * getUsableWattHours()
             / Math.max(1, enrolment.capacityWattHours());
+    // A split makes its changes elsewhere, because a battery at an undeclared limit would lose
+    // them.
     return RegionAvailability.createState(
-        link.getLinkClass(), Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
+        monitor.isLimited()
+            ? Math.min(link.getLinkClass(), RegionAvailability.MARGINAL_LINK_CLASS)
+            : link.getLinkClass(),
+        Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
   }
 
   /** Returns whether under half of the lowest charge level remains above the owner's reserve. */

@@ -7,7 +7,7 @@ final class OutputTotals {
   private long uninstructedWatts;
 
   private long releasedWatts;
-  private int coarseReleasedCount;
+
   private int heldCount;
   private long displacedWatts;
   private int unknownCount;
@@ -22,7 +22,7 @@ final class OutputTotals {
   private long minCommandWatts;
   private long maxCommandWatts;
   private long overdueWatts;
-  private long slowWatts;
+  private int lateCount;
   private int coarseMeterCount;
   private long responseJoules;
 
@@ -36,7 +36,8 @@ final class OutputTotals {
   void addBattery(ResponseMonitor monitor, boolean isInstructed) {
     uninstructedWatts += isInstructed ? 0 : monitor.outputWatts;
     if (monitor.isIgnoringCommands()) {
-      addReleasedOutput(monitor);
+      heldCount += monitor.isHeld ? 1 : 0;
+      releasedWatts += monitor.outputWatts;
       return;
     }
     boolean isKnown = monitor.hasHomePower();
@@ -51,15 +52,10 @@ final class OutputTotals {
       releasedWatts += monitor.homeWatts;
     }
     if (isAtRest) {
-      addReleasedOutput(monitor);
-    } else {
+      releasedWatts += monitor.outputWatts;
+    } else if (monitor.hasPowerInRange() || monitor.isUnresponsive()) {
       addResponse(monitor);
     }
-  }
-
-  private void addReleasedOutput(ResponseMonitor monitor) {
-    releasedWatts += monitor.outputWatts;
-    coarseReleasedCount += monitor.hasCoarseMeter() && monitor.commandWatts != 0 ? 1 : 0;
   }
 
   private void addResponse(ResponseMonitor monitor) {
@@ -68,6 +64,7 @@ final class OutputTotals {
       unresponsiveCommandWatts += monitor.meanCommandWatts;
       unresponsiveOutputWatts += monitor.outputWatts;
       overdueWatts += monitor.mayStillRespond() ? rangeWatts : 0;
+      lateCount += monitor.mayStillRespond() ? 1 : 0;
       return;
     }
     coarseMeterCount += monitor.hasCoarseMeter() ? 1 : 0;
@@ -77,10 +74,11 @@ final class OutputTotals {
       minCommandWatts += monitor.meanCommandWatts;
       maxCommandWatts += monitor.meanCommandWatts;
       overdueWatts += rangeWatts;
+      lateCount += rangeWatts > 0 ? 1 : 0;
     } else {
       minCommandWatts += monitor.minCommandWatts;
       maxCommandWatts += monitor.maxCommandWatts;
-      slowWatts += monitor.isSlow() ? Math.abs((long) monitor.meanCommandWatts) : 0;
+      lateCount += monitor.isSlow() ? 1 : 0;
       responseJoules += rangeWatts * monitor.getMaxResponseSeconds();
     }
   }
@@ -90,13 +88,7 @@ final class OutputTotals {
         deliveredWatts,
         uninstructedWatts,
         new RegionOutput.Homes(
-            releasedWatts,
-            coarseReleasedCount,
-            heldCount,
-            displacedWatts,
-            unknownCount,
-            knownWatts,
-            knownCount),
+            releasedWatts, heldCount, displacedWatts, unknownCount, knownWatts, knownCount),
         new RegionOutput.Unresponsive(unresponsiveCommandWatts, unresponsiveOutputWatts),
         new RegionOutput.Response(
             commandWatts,
@@ -104,7 +96,7 @@ final class OutputTotals {
             minCommandWatts,
             maxCommandWatts,
             overdueWatts,
-            slowWatts,
+            lateCount,
             coarseMeterCount,
             responseJoules));
   }

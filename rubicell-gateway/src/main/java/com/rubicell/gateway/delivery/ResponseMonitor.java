@@ -32,6 +32,12 @@ final class ResponseMonitor {
   /** A failure is reported for this long after its last evidence, which covers a failover. */
   private static final int FAILURE_REPORT_SECONDS = 5;
 
+  /** An output below this share of its command shows a limit, and no ordinary loss. */
+  private static final int LIMITED_PERCENT = 85;
+
+  /** A limit is reported for this long after its last evidence, which ends with a release. */
+  private static final int LIMIT_REPORT_SECONDS = 120;
+
   /** After a longer time without a reading, the commands in it are not averaged. */
   private static final int MAX_READING_INTERVAL_MILLIS = 3_000;
 
@@ -98,6 +104,10 @@ final class ResponseMonitor {
 
   private int maxCreditJoules;
 
+  private int limitedReadingCount;
+  private long limitWatts;
+  private long limitedUntilSecond;
+
   private boolean hasOutputReading;
   private boolean hasFineMeter;
 
@@ -145,6 +155,15 @@ final class ResponseMonitor {
     nextMaxWatts = Math.max(nextMaxWatts, watts);
   }
 
+  /** Notes that a reading follows a setpoint that is no longer known, and so shows no home. */
+  void recordUnknownCommand(long second, int joules) {
+    if (!isStandby(joules)) {
+      minCommandWatts = Math.min(minCommandWatts, joules);
+      maxCommandWatts = Math.max(maxCommandWatts, joules);
+      startRange(commandWatts, second);
+    }
+  }
+
   /** Records a live reading, and the command that is in force. */
   void recordReading(long second, int joules, int command, long nowMillis) {
     if (second == lastSecond) {
@@ -183,6 +202,7 @@ final class ResponseMonitor {
     steadyReadingCount =
         Math.abs((long) joules - lastJoules) < MIN_WATTS ? Math.min(2, steadyReadingCount + 1) : 0;
     lastJoules = joules;
+    recordLimit(joules);
     wasSettled = minCommandWatts == maxCommandWatts;
     wasServingHome = !isHeld && wasSettled;
     if (wasServingHome) {
@@ -245,6 +265,21 @@ final class ResponseMonitor {
     return (!isHeld || commandWatts == 0) && minCommandWatts == maxCommandWatts;
   }
 
+  /** Returns false if it only changes between its home power and 0 W, or to an unknown power. */
+  boolean hasPowerInRange() {
+    if (!isHeld && !hasHomePower()) {
+      return false;
+    }
+    return (isHeld && commandWatts != 0)
+        || minCommandWatts < Math.min(0, homeWatts)
+        || maxCommandWatts > Math.max(0, homeWatts);
+  }
+
+  /** Returns whether the battery has recently delivered far less than any of its commands. */
+  boolean isLimited() {
+    return lastSecond < limitedUntilSecond;
+  }
+
   boolean hasHomePower() {
     return homeReadingCount > 0;
   }
@@ -259,6 +294,25 @@ final class ResponseMonitor {
         ? Math.clamp(
             lastSecond - stepSecond + TOLERANCE_SECONDS, responseSeconds, MAX_RESPONSE_SECONDS)
         : responseSeconds;
+  }
+
+  private void recordLimit(int joules) {
+    long sign = Integer.signum(commandWatts);
+    long leastWatts = sign * (sign > 0 ? minCommandWatts : maxCommandWatts);
+    boolean isShort =
+        isHeld
+            && hasFineMeter
+            && leastWatts >= MIN_WATTS
+            && 100 * sign * joules < LIMITED_PERCENT * leastWatts;
+    limitedReadingCount = isShort ? limitedReadingCount + 1 : 0;
+    if (limitedReadingCount > TOLERANCE_SECONDS) {
+      limitedUntilSecond = lastSecond + LIMIT_REPORT_SECONDS;
+      limitWatts = Math.abs((long) joules);
+    } else if (isHeld
+        && !isShort
+        && LIMITED_PERCENT * sign * joules > 100 * Math.max(MIN_WATTS, limitWatts)) {
+      limitedUntilSecond = 0;
+    }
   }
 
   private int getHomeCommand() {
@@ -280,11 +334,13 @@ final class ResponseMonitor {
 
   private void beginChange(int watts) {
     boolean hasNewSign = Integer.signum(watts) != Integer.signum(lastCommandWatts);
-    // An inverter may take longer to start than to change its power. Within one direction, it may
+    // An inverter may take longer to start than to change its power. Asked for more, it may
     // be at a limit, and never move.
     boolean leavesHome = wasServingHome && lastCommandWatts != 0;
     if (!isAwaitingResponse
-        && (leavesHome || (steadyReadingCount == 2 && (hasNewSign || !isResponseMeasured)))) {
+        && (leavesHome
+            || (steadyReadingCount == 2
+                && (hasNewSign || isReduction(watts) || !isResponseMeasured)))) {
       isAwaitingResponse = true;
       stepWatts = leavesHome ? homeWatts : lastJoules;
       movedJoules = 0;
@@ -294,6 +350,13 @@ final class ResponseMonitor {
       stepSecond = lastSecond;
       isStepIsolated = false;
     }
+  }
+
+  /** Returns whether the output exceeds a command, mostly because the command has fallen. */
+  private boolean isReduction(int watts) {
+    long sign = Integer.signum(watts);
+    long excessWatts = sign * ((long) lastJoules - watts);
+    return excessWatts > 0 && 2 * sign * ((long) lastCommandWatts - watts) >= excessWatts;
   }
 
   /** Returns whether both commands ask an output that has not moved to move the same way. */
@@ -307,8 +370,12 @@ final class ResponseMonitor {
     long movedWatts = Long.signum(requiredWatts) * ((long) joules - stepWatts);
     int elapsedSeconds = Math.clamp(lastSecond - stepSecond, 0, MAX_RESPONSE_SECONDS);
     movedJoules += movedWatts - Math.max(MIN_WATTS, Math.abs(requiredWatts) / 8);
-    if (movedJoules
-        >= (hasFineMeter || isStandby(stepWatts) ? 0 : RegionOutput.JOULES_PER_WATT_HOUR)) {
+    int noiseJoules = hasFineMeter || isStandby(stepWatts) ? 0 : RegionOutput.JOULES_PER_WATT_HOUR;
+    if (movedJoules >= noiseJoules
+        && Math.abs(requiredWatts) * 2 * TOLERANCE_SECONDS < noiseJoules) {
+      // The meter took too long to show so small a move.
+      isAwaitingResponse = false;
+    } else if (movedJoules >= noiseJoules) {
       // Any other move may answer an older command, or be a step of the meter.
       boolean mayShorten = isStepIsolated && (!isResponseMeasured || isStandby(stepWatts));
       responseSeconds =
@@ -331,7 +398,10 @@ final class ResponseMonitor {
   /** Replaces the range once the response to the commands before the next one has ended. */
   private void narrowRange(long previousErrorWatts) {
     long elapsedSeconds = lastSecond - rangeSecond;
-    if (elapsedSeconds >= 0 && elapsedSeconds < responseSeconds) {
+    // Until then, the output of an unknown home is only assumed.
+    int waitSeconds =
+        isHeld || hasHomePower() || isResponseMeasured ? responseSeconds : USUAL_RESPONSE_SECONDS;
+    if (elapsedSeconds >= 0 && elapsedSeconds < waitSeconds) {
       return;
     }
     long progressWatts = Math.abs(previousErrorWatts) - Math.abs((long) outputWatts - commandWatts);

@@ -22,7 +22,6 @@ public record RegionOutput(
    *
    * @param releasedWatts the output of the released batteries, and of those at rest at 0 W. One
    *     that still responds to its release counts with its home power.
-   * @param coarseReleasedCount those of them whose meters count whole watt-hours
    * @param heldCount the batteries that are kept from serving their homes
    * @param displacedWatts the sum of their home powers
    * @param unknownCount those of them whose home power is unknown
@@ -31,18 +30,16 @@ public record RegionOutput(
    */
   public record Homes(
       long releasedWatts,
-      int coarseReleasedCount,
       int heldCount,
       long displacedWatts,
       int unknownCount,
       long knownWatts,
       int knownCount) {
-    static final Homes ZERO = new Homes(0, 0, 0, 0, 0, 0, 0);
+    static final Homes ZERO = new Homes(0, 0, 0, 0, 0, 0);
 
     Homes add(Homes other, int sign) {
       return new Homes(
           releasedWatts + sign * other.releasedWatts,
-          coarseReleasedCount + sign * other.coarseReleasedCount,
           heldCount + sign * other.heldCount,
           displacedWatts + sign * other.displacedWatts,
           unknownCount + sign * other.unknownCount,
@@ -72,7 +69,7 @@ public record RegionOutput(
    *     be a response to
    * @param overdueWatts the width of the ranges of batteries that are late, but may still respond.
    *     It includes unresponsive ones. They are not in the region's range.
-   * @param slowWatts the magnitudes of the commands of batteries that are known to respond late
+   * @param lateCount those batteries, and the ones that are known to respond late
    * @param coarseMeterCount those whose meters count whole watt-hours
    * @param responseJoules the width of each battery's range, times the seconds that it needs to
    *     respond
@@ -83,7 +80,7 @@ public record RegionOutput(
       long minCommandWatts,
       long maxCommandWatts,
       long overdueWatts,
-      long slowWatts,
+      int lateCount,
       int coarseMeterCount,
       long responseJoules) {
     static final Response ZERO = new Response(0, 0, 0, 0, 0, 0, 0, 0);
@@ -95,7 +92,7 @@ public record RegionOutput(
           minCommandWatts + sign * other.minCommandWatts,
           maxCommandWatts + sign * other.maxCommandWatts,
           overdueWatts + sign * other.overdueWatts,
-          slowWatts + sign * other.slowWatts,
+          lateCount + sign * other.lateCount,
           coarseMeterCount + sign * other.coarseMeterCount,
           responseJoules + sign * other.responseJoules);
     }

@@ -185,16 +185,18 @@ public final class SimulateCommand {
     var options =
         new FleetRun.Options(
             partIndex, partCount, threadCount, gateways, fieldOptions.createConditions());
+    long remainingCount;
     try (FleetRun fleet =
         new FleetRun(run.openCluster(), run.readWorkload(), recording.historyDirectory, options)) {
       ThreadScheduler.startForFleet();
       SoftHeapLimit.startAdjusting();
       fleet.waitUntilConnected();
       IO.println(FleetRun.READY_LINE);
-      long remainingCount =
+      remainingCount =
           fleet.replayWorkload(toEpochNanos(start.join().orElseGet(Instant::now)));
-      IO.println("finished with " + remainingCount + " unacknowledged readings");
     }
+    // The history is complete only now.
+    IO.println("finished with " + remainingCount + " unacknowledged readings");
   }
 
   @Command(

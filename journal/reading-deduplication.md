@@ -58,6 +58,13 @@ Today's load is 2% of the leader's thread, and a million batteries in one shard 
 million backlog readings of one of two shards take 6.4 s of the 30 s allowed. The state machine is therefore
 not the limit, and it was left untuned.
 
+## The newest interval in a column
+
+With [2,000,000 connections](two-million-connections.md), readings arrive in no order, and 45% of the metering threads' time went to two dependent
+cache misses for each: the battery's pointer, and its array. After each snapshot, every array was also copied again. The end of the newest interval is now
+in a column of its own, which is all that an ordinary reading touches. For 500,000 batteries in random order, on a busy machine, a reading's check and
+insertion took 61, 58 and 58 ns before, and take 25, 36 and 18. The column costs 8 bytes for each battery index in each set.
+
 ## Where the dispatch journal is cut
 
 Cutting directly before the seal would make each range end with its own seal. But the seal holds a digest of

@@ -192,8 +192,7 @@ public final class SimulateCommand {
       SoftHeapLimit.startAdjusting();
       fleet.waitUntilConnected();
       IO.println(FleetRun.READY_LINE);
-      remainingCount =
-          fleet.replayWorkload(toEpochNanos(start.join().orElseGet(Instant::now)));
+      remainingCount = fleet.replayWorkload(toEpochNanos(start.join().orElseGet(Instant::now)));
     }
     // The history is complete only now.
     IO.println("finished with " + remainingCount + " unacknowledged readings");

@@ -6,6 +6,7 @@ import com.rubicell.protocol.RecordCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * strictly ascending bounds {@code start, end, start, end, ...} of its half-open intervals. Copies
  * share these arrays until one side writes, so a copy takes time proportional to the number of
  * batteries only, and may be read on another thread.
+ *
+ * <p>Nearly every reading extends its battery's newest interval. So that interval's end is in a
+ * column, and the array's last bound is only brought up to date before the array changes.
  */
 final class ReadingSet {
   /** An insertion into an array of this size moves 256 KiB on average. */
@@ -43,6 +47,9 @@ final class ReadingSet {
 
   private long[] @Nullable [] arrayByBattery = new long[0][];
 
+  /** The end of each battery's newest interval, or 0 if it has none. */
+  private long[] endByBattery = new long[0];
+
   /** The batteries whose array no copy shares. */
   private final BitSet exclusiveBatteries = new BitSet();
 
@@ -61,18 +68,32 @@ final class ReadingSet {
 
   /** Returns false if {@link #removeClosedIntervals} may have removed the pair. */
   boolean isResident(int batteryIndex, long second) {
-    long[] array = batteryIndex < arrayByBattery.length ? arrayByBattery[batteryIndex] : null;
-    return array == null || second >= array[FIRST_RESIDENT_SECOND];
+    return isAfterAllIntervals(batteryIndex, second)
+        || second >= getArray(batteryIndex)[FIRST_RESIDENT_SECOND];
   }
 
   boolean containsReading(int batteryIndex, long second) {
-    long[] array = batteryIndex < arrayByBattery.length ? arrayByBattery[batteryIndex] : null;
-    return array != null && findBoundAbove(array, second) % 2 == 1;
+    if (isAfterAllIntervals(batteryIndex, second)) {
+      return false;
+    }
+    long[] array = getArray(batteryIndex);
+    return findBoundAbove(array, (int) array[SIZE] - 1, second) % 2 == 1;
   }
 
-  /** Returns the position of the first bound above second. It is odd if that ends an interval. */
-  private static int findBoundAbove(long[] array, long second) {
-    return Math.abs(Arrays.binarySearch(array, FIRST_BOUND, (int) array[SIZE], second) + 1);
+  private boolean isAfterAllIntervals(int batteryIndex, long second) {
+    return batteryIndex >= endByBattery.length || Math.max(0, second) >= endByBattery[batteryIndex];
+  }
+
+  private long[] getArray(int batteryIndex) {
+    return Objects.requireNonNull(arrayByBattery[batteryIndex]);
+  }
+
+  /**
+   * Returns the position of the first bound above {@code second}, or else {@code endPosition}. It
+   * is odd if that ends an interval.
+   */
+  private static int findBoundAbove(long[] array, int endPosition, long second) {
+    return Math.abs(Arrays.binarySearch(array, FIRST_BOUND, endPosition, second) + 1);
   }
 
   /** Bounds the memory of a set that may forget pairs. Keeps each battery's newest interval. */
@@ -84,13 +105,13 @@ final class ReadingSet {
 
   /** Adds a pair, and returns false if it was present. {@code second} must not be negative. */
   boolean addReading(int batteryIndex, long second) {
-    long[] array = getWritableArray(batteryIndex);
-    int size = (int) array[SIZE];
-    if (size > FIRST_BOUND && second == array[size - 1]) {
-      array[size - 1]++;
+    if (second > 0 && batteryIndex < endByBattery.length && second == endByBattery[batteryIndex]) {
+      endByBattery[batteryIndex]++;
       return true;
     }
-    int position = findBoundAbove(array, second);
+    long[] array = getWritableArray(batteryIndex);
+    int size = (int) array[SIZE];
+    int position = findBoundAbove(array, size, second);
     if (position % 2 == 1) {
       return false;
     }
@@ -105,6 +126,7 @@ final class ReadingSet {
     } else {
       insertInterval(batteryIndex, array, position, second);
     }
+    endByBattery[batteryIndex] = Math.max(endByBattery[batteryIndex], second + 1);
     return true;
   }
 
@@ -123,7 +145,7 @@ final class ReadingSet {
         long firstResidentSecond = Math.max(array[FIRST_RESIDENT_SECOND], array[newest - 1]);
         arrayByBattery[batteryIndex] =
             new long[] {
-              SINGLE_INTERVAL_SIZE, firstResidentSecond, array[newest], array[newest + 1]
+              SINGLE_INTERVAL_SIZE, firstResidentSecond, array[newest], endByBattery[batteryIndex]
             };
         exclusiveBatteries.set(batteryIndex);
       }
@@ -135,6 +157,7 @@ final class ReadingSet {
   ReadingSet createCopy() {
     var copy = new ReadingSet();
     copy.arrayByBattery = arrayByBattery.clone();
+    copy.endByBattery = endByBattery.clone();
     copy.gapCount = gapCount;
     copy.oversizedBatteryCount = oversizedBatteryCount;
     exclusiveBatteries.clear();
@@ -153,6 +176,9 @@ final class ReadingSet {
       if (array != null) {
         words.add(batteryIndex);
         words.addElements(words.size(), array, 0, (int) array[SIZE]);
+        if (array[SIZE] > FIRST_BOUND) {
+          words.set(words.size() - 1, endByBattery[batteryIndex]);
+        }
       }
     }
     return words.toLongArray();
@@ -175,6 +201,7 @@ final class ReadingSet {
       }
       set.ensureCapacity(batteryIndex);
       set.arrayByBattery[batteryIndex] = Arrays.copyOfRange(words, position, end);
+      set.endByBattery[batteryIndex] = size > FIRST_BOUND ? words[end - 1] : 0;
       set.recordResize(FIRST_BOUND, (int) size);
       position = end;
     }
@@ -204,12 +231,16 @@ final class ReadingSet {
       arrayByBattery[batteryIndex] = array;
       exclusiveBatteries.set(batteryIndex);
     }
+    if (array[SIZE] > FIRST_BOUND) {
+      array[(int) array[SIZE] - 1] = endByBattery[batteryIndex];
+    }
     return array;
   }
 
   private void ensureCapacity(int batteryIndex) {
     if (batteryIndex >= arrayByBattery.length) {
       arrayByBattery = Arrays.copyOf(arrayByBattery, batteryIndex + batteryIndex / 4 + 16);
+      endByBattery = Arrays.copyOf(endByBattery, arrayByBattery.length);
     }
   }
 

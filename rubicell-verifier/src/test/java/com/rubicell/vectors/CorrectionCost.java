@@ -1,5 +1,8 @@
 package com.rubicell.vectors;
 
+import java.util.stream.IntStream;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
+
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
@@ -52,6 +55,11 @@ public final class CorrectionCost implements Callable<Integer> {
   @Option(names = "--missing-share", description = "The share of other readings that never arrive.")
   private double missingShare;
 
+  @Option(
+      names = "--meter-correction",
+      description = "Halve this many batteries' readings, in a revision before the late readings.")
+  private int correctedBatteryCount;
+
   @Option(names = "--algorithm-version")
   private int algorithmVersion = Ruleset.LATEST_ALGORITHM_VERSION;
 
@@ -77,6 +85,19 @@ public final class CorrectionCost implements Callable<Integer> {
             settler::appendEntry);
     List<Reading> lateReadings = writePeriod(journals);
     sealAndSettle(journals, settler);
+    if (correctedBatteryCount > 0) {
+      long startSecond = PERIOD * PERIOD_SECONDS;
+      journals.appendMeterCorrection(
+          PERIOD,
+          "halved",
+          IntStream.range(0, correctedBatteryCount)
+              .mapToObj(
+                  battery ->
+                      new MeterCorrectionProposal.Row(
+                          "battery-" + battery, startSecond, startSecond + PERIOD_SECONDS, 500_000, 0))
+              .toList());
+      sealAndSettle(journals, settler);
+    }
     for (int correction = 0; correction < correctionCount; correction++) {
       appendLateReadings(
           journals,

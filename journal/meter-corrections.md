@@ -29,6 +29,13 @@ A statement shows the net less the net without corrections, so a corrected perio
 A settler therefore reads the whole period once for each later revision, and twice if that revision changes an earlier correction, because `changed-batteries.csv` needs the previous values. A verifier keeps the corrected
 totals in memory between revisions. A batch's energies are changed in place after decoding, so the vectorized sums still apply.
 
+`rubicell-verifier/correction-cost DIR --meter-correction 200 --bundles` ran once, for 180,000 batteries on 4 shared CPUs:
+
+| | Revision 0 | The meter correction | Late readings after it |
+|---|---|---|---|
+| Settling, s | 5.2 | 2.4 | 2.4 |
+| `verify` of that revision's bundle, s | 3.6 | | 6.7 |
+
 ## Checks
 
 `MeterCorrectionTest.equalsThePeriodOfMetersThatWereRight` compares random corrected periods with journals whose readings had those values from the start. `PythonVerifierTest` compares the verifiers on the same generator.

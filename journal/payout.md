@@ -8,9 +8,13 @@
 |---|---|
 | Each battery's delivery in each assessment window, against its share of the baseline | The fairest, but it needs the readings: 1,440 replays of about 7 s. |
 | The magnitude of a battery's attributed energy | Pays a stuck inverter for working against the instruction. |
-| **Attributed energy in the region's direction** | It is in `batteries.csv`, which the statement's signature covers. Exports and imports in one period cancel. |
+| Attributed energy in the direction of the region's sum | The first version. It is in `batteries.csv`, which the statement's signature covers. |
+| **That in the instructed direction, plus an equal part of the remaining delivery for each instructed second** | It needs one more column, `readings_attributed`. |
 
-A level of 0 W earns money against a baseline, but no battery has attributed energy. The first draft left that pool unassigned. It now goes by the counted readings.
+The first version was wrong for homes, as a review against a trial's setpoints showed. With a baseline of -33.7 kW and a level of 10 kW, 77% of the delivery came from batteries that were held at 0 W, and they got nothing.
+With a level below an exporting baseline, two batteries with a small export got everything. The batteries' own use is not metered while they are held, but its sum is known: the delivery less the attributed energy.
+
+The count shares a word with the sums of the unattributed readings, so the replay touches no further array. Using the delivered energy and not the instructed one keeps a dead inverter from earning a part of its own shortfall.
 
 ## Rounding
 

@@ -33,6 +33,7 @@ class FleetTotals:
     def __init__(self, period_seconds: int) -> None:
         self.shards, self.region_indexes, self.reading_counts = array("i"), array("i"), array("i")
         self.metered_j, self.uninstructed_j, self.invalid_reference_j = array("q"), array("q"), array("q")
+        self.attributed_counts = array("i")
         self.counted_masks = [bytearray() for _ in range(0, period_seconds, 8)]
         """Bit `second % 8` of `counted_masks[second // 8][battery]` is set if that reading is counted."""
 
@@ -42,6 +43,7 @@ class FleetTotals:
         zeros = bytes(len(batteries))
         for totals in (self.reading_counts, self.metered_j, self.uninstructed_j, self.invalid_reference_j):
             totals.extend(zeros)
+        self.attributed_counts.extend(zeros)
         for masks in self.counted_masks:
             masks.extend(zeros)
 
@@ -146,6 +148,7 @@ class PeriodInputs:
                 if instruction_index == 0:
                     totals.uninstructed_j[battery_index] += signed_j
                 elif is_eligible and start_offset <= second < end_offset:
+                    totals.attributed_counts[battery_index] += sign
                     region.attributed_by_second[second] += signed_j
                     region.attributed_by_instruction[instruction_index] += signed_j
                 else:

@@ -14,7 +14,7 @@ from period_inputs import FleetTotals, PeriodInputs
 
 FORMATS = ("rubicell-statement/1", "rubicell-statement/2", "rubicell-statement/3")
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
-CSV_HEADER = "battery_id,region_id,readings_counted,readings_expected,metered_j,uninstructed_j,invalid_reference_j\n"
+CSV_HEADER = "battery_id,region_id,readings_counted,readings_expected,metered_j,uninstructed_j,invalid_reference_j"
 
 
 class JournalRange(NamedTuple):
@@ -89,14 +89,16 @@ def escape_csv_id(identifier: str) -> str:
 
 
 def _encode_batteries_csv(inputs: PeriodInputs) -> bytes:
-    rows, totals = [CSV_HEADER], inputs.get_totals()
+    has_counts, totals = inputs.ruleset.has_baseline_rule, inputs.get_totals()
+    rows = [CSV_HEADER + (",readings_attributed\n" if has_counts else "\n")]
     for index, battery in sorted(enumerate(inputs.registry.batteries), key=lambda item: item[1].battery_id):
         if totals.reading_counts[index] or battery.expected_count:
             region_id = inputs.registry.region_ids[battery.region_index]
             rows.append(
                 f"{escape_csv_id(battery.battery_id)},{escape_csv_id(region_id)},"
                 f"{totals.reading_counts[index]},{battery.expected_count},"
-                f"{totals.metered_j[index]},{totals.uninstructed_j[index]},{totals.invalid_reference_j[index]}\n"
+                f"{totals.metered_j[index]},{totals.uninstructed_j[index]},{totals.invalid_reference_j[index]}"
+                + (f",{totals.attributed_counts[index]}\n" if has_counts else "\n")
             )
     return "".join(rows).encode()
 

@@ -1,9 +1,7 @@
 package com.rubicell.vectors;
 
-import java.util.stream.IntStream;
-import com.rubicell.model.dispatch.MeterCorrectionProposal;
-
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -94,7 +93,11 @@ public final class CorrectionCost implements Callable<Integer> {
               .mapToObj(
                   battery ->
                       new MeterCorrectionProposal.Row(
-                          "battery-" + battery, startSecond, startSecond + PERIOD_SECONDS, 500_000, 0))
+                          "battery-" + battery,
+                          startSecond,
+                          startSecond + PERIOD_SECONDS,
+                          500_000,
+                          0))
               .toList());
       sealAndSettle(journals, settler);
     }

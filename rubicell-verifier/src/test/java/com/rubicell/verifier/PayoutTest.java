@@ -22,12 +22,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cases of docs/spec/payout.md, with four batteries. At {@link #PRICE}, 1 kJ is a penny. */
@@ -38,6 +40,7 @@ class PayoutTest {
   @TempDir Path directory;
   private SyntheticSettler settler;
   private SyntheticJournals journals;
+  private Set<Integer> releasedBatteries = Set.of();
 
   @BeforeEach
   void startJournals() throws IOException {
@@ -71,8 +74,30 @@ class PayoutTest {
         readOutput("first/account.csv").lines().skip(1).limit(3).toList());
   }
 
+  /** Each home has a quarter of the baseline. Battery 2 is released, and the others are held. */
+  @ParameterizedTest
+  @CsvSource({
+    "-4000, 0, 0, 8, 8",
+    "-4000, 0, 2000, 8, 24",
+    "8000, 0, 1000, -16, -8",
+    "4000, 4000, 4000, 20, 20"
+  })
+  void paysEachHeldBatteryForItsMoveFromTheBaseline(
+      int baselineWatts, int firstWatts, int secondWatts, long firstPence, long secondPence)
+      throws IOException {
+    releasedBatteries = Set.of(2);
+    settlePeriod(baselineWatts, PRICE, firstWatts, secondWatts, baselineWatts / 4, 0);
+
+    runPayout("first").assertResult(0, "");
+
+    assertEquals(
+        HEADER + "'-a,%s,0,%1$s\n".formatted(firstPence) + "b,%s,0,%1$s\n".formatted(secondPence),
+        readOutput("first/payout.csv"));
+  }
+
   @Test
-  void dividesByReadingsIfTheBatteriesWereHeldAtZero() throws IOException {
+  void dividesByReadingsIfNoReadingNamesTheInstruction() throws IOException {
+    releasedBatteries = Set.of(0, 1, 2, 3);
     settlePeriod(-4000, PRICE, 0, 0, 0, 0);
 
     runPayout("first").assertResult(0, "0.08 GBP unassigned");
@@ -194,7 +219,8 @@ class PayoutTest {
     var batch = new ReadingBatchBuilder();
     for (int battery = 0; battery < watts.length; battery++) {
       for (int second = 0; second < 10; second++) {
-        batch.addReading(battery, second, watts[battery], index);
+        batch.addReading(
+            battery, second, watts[battery], releasedBatteries.contains(battery) ? 0 : index);
       }
     }
     journals.appendReadings(0, period, batch.encode());

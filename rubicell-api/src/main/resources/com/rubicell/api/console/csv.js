@@ -17,6 +17,7 @@ const TITLES_BY_CSV_COLUMN = {
   instruction_id: "Instruction",
   readings_counted: "Readings",
   readings_expected: "Expected readings",
+  readings_attributed: "Instructed readings",
   metered_j: "Metered",
   delivered_j: "Delivered",
   uninstructed_j: "Uninstructed",
@@ -28,6 +29,8 @@ const TITLES_BY_CSV_COLUMN = {
   journal: "Journal",
   entry_index: "Reading entry",
   offset: "Offset",
+  original_j: "Original (J)",
+  correction_id: "Meter correction",
 };
 
 /** @param {string} path @param {AbortSignal} signal */
@@ -83,12 +86,13 @@ export function createCsvColumns(header, createBatteryLink) {
       case "region_id":
       case "instruction_id":
       case "counted_as":
+      case "correction_id":
         return createTextColumn(title, getField);
       default:
         return createNumberColumn(
           title,
           getField,
-          name.endsWith("_j") && name !== "energy_j" ? formatEnergy : formatCount,
+          name.endsWith("_j") && !title.endsWith("(J)") ? formatEnergy : formatCount,
         );
     }
   });

@@ -12,13 +12,13 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
 
   private static final String HEADER =
       "battery_id,region_id,readings_counted,readings_expected,metered_j,uninstructed_j,"
-          + "invalid_reference_j\n";
+          + "invalid_reference_j";
 
   private static final int TYPICAL_ROW_BYTES = 48;
 
   public static BatteryTotalsCsv encodeTotals(PeriodFleet fleet, BatteryTotals totals) {
     var csv = new AsciiBuffer(HEADER.length() + fleet.getBatteryCount() * TYPICAL_ROW_BYTES);
-    csv.appendText(HEADER);
+    writeHeader(csv, totals);
     for (int battery : fleet.indexesSortedById()) {
       writeRow(csv, fleet, totals, battery);
     }
@@ -30,13 +30,17 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
   public static byte[] encodeChangedRows(
       PeriodFleet fleet, BatteryTotals totals, BatteryTotals previous) {
     var csv = new AsciiBuffer(HEADER.length());
-    csv.appendText(HEADER);
+    writeHeader(csv, totals);
     for (int battery : fleet.indexesSortedById()) {
       if (battery >= previous.words().length || totals.differsFrom(previous, battery)) {
         writeRow(csv, fleet, totals, battery);
       }
     }
     return csv.toByteArray();
+  }
+
+  private static void writeHeader(AsciiBuffer csv, BatteryTotals totals) {
+    csv.appendText(HEADER).appendText(totals.hasClassCounts() ? ",readings_attributed\n" : "\n");
   }
 
   /** Writes the row of {@code battery}, if it has one. */
@@ -50,8 +54,12 @@ public record BatteryTotalsCsv(byte[] bytes, Digest digest) {
     csv.appendNumber(totals.getReadingCount(battery)).appendCharacter(',');
     csv.appendNumber(fleet.expectedReadingCounts()[battery]).appendCharacter(',');
     csv.appendNumber(totals.getMeteredJoules(battery)).appendCharacter(',');
-    csv.appendNumber(totals.uninstructedJoules()[battery]).appendCharacter(',');
-    csv.appendNumber(totals.invalidJoules()[battery]).appendCharacter('\n');
+    csv.appendNumber(totals.getUninstructedJoules(battery)).appendCharacter(',');
+    csv.appendNumber(totals.getInvalidJoules(battery));
+    if (totals.hasClassCounts()) {
+      csv.appendCharacter(',').appendNumber(totals.getAttributedCount(battery));
+    }
+    csv.appendCharacter('\n');
   }
 
   /** A hyphen is the only character of an id with which a spreadsheet starts a formula. */

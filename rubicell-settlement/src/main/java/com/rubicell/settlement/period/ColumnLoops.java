@@ -68,11 +68,4 @@ final class ColumnLoops {
     }
     return joules;
   }
-
-  static void addEnergies(
-      int[] batteries, int[] energies, int start, int end, long[] joulesByBattery) {
-    for (int offset = start; offset < end; offset++) {
-      joulesByBattery[batteries[offset]] += energies[offset];
-    }
-  }
 }

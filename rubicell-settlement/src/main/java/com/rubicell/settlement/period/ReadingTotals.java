@@ -36,8 +36,8 @@ public final class ReadingTotals {
   /** The {@link ReadingWord} of the readings that are not in {@link #windowSums}. */
   private final long[] joulesAndCountByBattery;
 
-  private final long[] uninstructedJoulesByBattery;
-  private final long[] invalidJoulesByBattery;
+  private final long[] uninstructedWords;
+  private final long[] invalidWords;
   private final long[] attributedJoulesByRegionAndSecond;
   private final long[] deliveredJoulesByLine;
   private final long[] ineligibleJoulesByRegion;
@@ -72,8 +72,8 @@ public final class ReadingTotals {
     periodSeconds = inputs.interval().seconds();
     countedReadings = new CountedReadings(periodSeconds, fleet.getBatteryCount());
     joulesAndCountByBattery = new long[fleet.getBatteryCount()];
-    uninstructedJoulesByBattery = new long[fleet.getBatteryCount()];
-    invalidJoulesByBattery = new long[fleet.getBatteryCount()];
+    uninstructedWords = new long[fleet.getBatteryCount()];
+    invalidWords = new long[fleet.getBatteryCount()];
     windowSums = inputs.assessmentPlan().map(plan -> new WindowSums(plan, fleet)).orElse(null);
     earlyReadings = new EarlyReadings(periodSeconds);
     attributedJoulesByRegionAndSecond =
@@ -99,11 +99,15 @@ public final class ReadingTotals {
     }
     totals.countedReadings.decodeBlocks(
         snapshot.countedReadings(), VersionedRecords.readVersion(bytes));
+    List<long[]> batterySums =
+        snapshot.batterySums().stream().map(Varints::decodeSignedValues).toList();
+    if (totals.windowSums == null) {
+      for (long[] sums : batterySums.subList(1, BATTERY_SUM_COUNT)) {
+        Arrays.setAll(sums, battery -> ReadingWord.encodeJoules(sums[battery]));
+      }
+    }
     totals.addSums(
-        Stream.concat(
-                snapshot.batterySums().stream().map(Varints::decodeSignedValues),
-                snapshot.otherSums().stream())
-            .toList(),
+        Stream.concat(batterySums.stream(), snapshot.otherSums().stream()).toList(),
         snapshot.duplicateCount());
     return totals;
   }
@@ -145,11 +149,16 @@ public final class ReadingTotals {
     List<long[]> sums = listSums();
     return new Snapshot(
         countedReadings.encodeBlocks(),
-        Stream.of(words, uninstructedJoulesByBattery, invalidJoulesByBattery)
+        Stream.of(words, toSavedSums(uninstructedWords), toSavedSums(invalidWords))
             .map(Varints::encodeSignedValues)
             .toList(),
         sums.subList(BATTERY_SUM_COUNT, sums.size()),
         duplicateCount);
+  }
+
+  /** Only the baseline rule needs the counts, and the released formats have none. */
+  private long[] toSavedSums(long[] words) {
+    return windowSums == null ? Arrays.stream(words).map(ReadingWord::getJoules).toArray() : words;
   }
 
   /**
@@ -235,8 +244,9 @@ public final class ReadingTotals {
     }
     return new BatteryTotals(
         words.length == batteryCount ? words : Arrays.copyOf(words, batteryCount),
-        Arrays.copyOf(uninstructedJoulesByBattery, batteryCount),
-        Arrays.copyOf(invalidJoulesByBattery, batteryCount));
+        Arrays.copyOf(uninstructedWords, batteryCount),
+        Arrays.copyOf(invalidWords, batteryCount),
+        windowSums != null);
   }
 
   /** Returns the deliveries by region index, or nothing without the baseline rule. */
@@ -271,7 +281,7 @@ public final class ReadingTotals {
     checkEnrolment(shard, batteries[start], start);
     int region = fleet.regionIndexes()[batteries[start]];
     int line = attribution.findLine(region, instructionIndex);
-    long[] unattributedJoules = selectUnattributedJoules(instructionIndex);
+    long[] unattributedWords = selectUnattributedWords(instructionIndex);
     int runEnd = findRunEnd(batch, start, limit);
 
     int firstSecond = seconds[start];
@@ -287,7 +297,7 @@ public final class ReadingTotals {
     if (maxSecond - minSecond >= MAX_PASS_COUNT
         || !(isAttributed || isUnattributed)
         || !eligibility.areAlwaysEligible(batteries, energies, start, runEnd)) {
-      addEachReading(batch, start, runEnd, line, unattributedJoules);
+      addEachReading(batch, start, runEnd, line, unattributedWords);
       return runEnd;
     }
 
@@ -297,7 +307,7 @@ public final class ReadingTotals {
           countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
       long joules = addWords(batch, offset, end, region, minSecond, maxSecond);
       if (!isAttributed) {
-        ColumnLoops.addEnergies(batteries, energies, offset, end, unattributedJoules);
+        ColumnLoops.addToWords(batteries, energies, offset, end, unattributedWords);
       } else if (windowSums != null) {
         addAttributed(region, line, maxSecond, joules);
       } else {
@@ -338,19 +348,17 @@ public final class ReadingTotals {
         : windowSums.selectWords(region, second, joulesAndCountByBattery);
   }
 
-  private long[] selectUnattributedJoules(long instructionIndex) {
-    return instructionIndex == ReadingBatch.NO_INSTRUCTION
-        ? uninstructedJoulesByBattery
-        : invalidJoulesByBattery;
+  private long[] selectUnattributedWords(long instructionIndex) {
+    return instructionIndex == ReadingBatch.NO_INSTRUCTION ? uninstructedWords : invalidWords;
   }
 
   private void addEachReading(
-      ReadingBatch batch, int start, int end, int line, long[] unattributedJoules) {
+      ReadingBatch batch, int start, int end, int line, long[] unattributedWords) {
     for (int offset = start; offset < end; offset++) {
       int battery = batch.getBatteryIndexes()[offset];
       int second = batch.getSecondOffsets()[offset];
       if (countedReadings.add(battery, second)) {
-        addReading(battery, second, batch.getEnergyJoules()[offset], line, unattributedJoules, 1);
+        addReading(battery, second, batch.getEnergyJoules()[offset], line, unattributedWords, 1);
       } else {
         duplicateCount++;
       }
@@ -359,7 +367,7 @@ public final class ReadingTotals {
 
   /** Adds a counted reading to its sums, or subtracts it if {@code sign} is -1. */
   private void addReading(
-      int battery, int second, long joules, int line, long[] unattributedJoules, int sign) {
+      int battery, int second, long joules, int line, long[] unattributedWords, int sign) {
     int region = fleet.regionIndexes()[battery];
     boolean isEligible = eligibility.isEligible(battery, second, joules);
     long[] words = isEligible ? selectWords(region, second) : joulesAndCountByBattery;
@@ -373,7 +381,7 @@ public final class ReadingTotals {
         && second < attribution.getEndSecond(line)) {
       addAttributed(region, line, second, sign * joules);
     } else {
-      unattributedJoules[battery] += sign * joules;
+      unattributedWords[battery] += sign * ReadingWord.encodeReading(joules);
     }
   }
 
@@ -412,7 +420,7 @@ public final class ReadingTotals {
           second,
           corrections.correctEnergy(battery, second, joules),
           line,
-          selectUnattributedJoules(instructionIndex),
+          selectUnattributedWords(instructionIndex),
           sign);
     } else {
       duplicateCount += sign;
@@ -469,8 +477,8 @@ public final class ReadingTotals {
   private List<long[]> listSums(long[] joulesByLine) {
     return List.of(
         joulesAndCountByBattery,
-        uninstructedJoulesByBattery,
-        invalidJoulesByBattery,
+        uninstructedWords,
+        invalidWords,
         attributedJoulesByRegionAndSecond,
         joulesByLine,
         ineligibleJoulesByRegion);

@@ -14,6 +14,11 @@ final class ReadingWord {
     return (joules << COUNT_BITS) | 1;
   }
 
+  /** Returns the word of readings whose number is not known. */
+  static long encodeJoules(long joules) {
+    return joules << COUNT_BITS;
+  }
+
   static int getCount(long word) {
     return (int) (word & ((1 << COUNT_BITS) - 1));
   }

@@ -58,8 +58,8 @@ public final class StatementBuilder {
       readingsCounted += totals.getReadingCount(battery);
       readingsExpected += expectedCount;
       meteredJoules = Math.addExact(meteredJoules, totals.getMeteredJoules(battery));
-      uninstructedJoules = Math.addExact(uninstructedJoules, totals.uninstructedJoules()[battery]);
-      invalidJoules = Math.addExact(invalidJoules, totals.invalidJoules()[battery]);
+      uninstructedJoules = Math.addExact(uninstructedJoules, totals.getUninstructedJoules(battery));
+      invalidJoules = Math.addExact(invalidJoules, totals.getInvalidJoules(battery));
     }
 
     Energy computeEnergy(@Nullable Long ineligibleJoules) {

@@ -14,6 +14,10 @@ final class BatteryRows {
   final int[] regions;
   final int[] readingCounts;
   final long[] attributedJoules;
+
+  /** 0 before the third format of statements. */
+  final int[] attributedCounts;
+
   int rowCount;
 
   private final HouseholdIndex index;
@@ -25,6 +29,7 @@ final class BatteryRows {
     batteries = new int[index.getBatteryCount()];
     regions = new int[batteries.length];
     readingCounts = new int[batteries.length];
+    attributedCounts = new int[batteries.length];
     attributedJoules = new long[batteries.length];
   }
 
@@ -59,6 +64,7 @@ final class BatteryRows {
       long meteredJoules = readNumber();
       long uninstructedJoules = readNumber();
       attributedJoules[rowCount] = meteredJoules - uninstructedJoules - readNumber();
+      attributedCounts[rowCount] = bytes[position - 1] == ',' ? (int) readNumber() : 0;
     }
   }
 

@@ -1,11 +1,13 @@
 package com.rubicell.verifier.payout;
 
 import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Sums the households' shares of some periods, by docs/spec/payout.md. Not thread-safe. */
 final class ShareAccumulator {
@@ -23,11 +25,17 @@ final class ShareAccumulator {
   private final int tracedHousehold;
   private final BatteryRows rows;
   private final int[] householdByBattery;
+  private final long[] deliveredJoulesByRow;
 
   /** The rows of one region in one period, and the shares that they divide. */
   private static final class RegionPool {
     long shares;
-    long attributedJoules;
+    int direction;
+
+    /** The delivery beyond the attributed energy: the own use that the held batteries gave up. */
+    long displacedJoules;
+
+    long attributedCount;
     long deliveredJoules;
     long readingCount;
 
@@ -35,8 +43,11 @@ final class ShareAccumulator {
       return deliveredJoules > 0 ? deliveredJoules : readingCount;
     }
 
-    long computeDeliveredJoules(long batteryJoules) {
-      return Math.max(0, Long.signum(attributedJoules) * batteryJoules);
+    long computeDeliveredJoules(BatteryRows rows, int row) {
+      int count = rows.attributedCounts[row];
+      long displacedShare =
+          count == 0 ? 0 : Math.multiplyExact(displacedJoules, count) / attributedCount;
+      return Math.max(0, direction * rows.attributedJoules[row] + displacedShare);
     }
 
     /** Returns {@code shares x weight / total weight}, rounded towards zero. */
@@ -62,6 +73,7 @@ final class ShareAccumulator {
         SHARES_PER_PENNY / Payout.MAX_SHARE_BP * (Payout.MAX_SHARE_BP - aggregatorShareBp);
     shareByHousehold = new long[index.getHouseholdIds().size()];
     rows = new BatteryRows(index);
+    deliveredJoulesByRow = new long[index.getBatteryCount()];
     householdByBattery = new int[index.getBatteryCount()];
   }
 
@@ -77,8 +89,12 @@ final class ShareAccumulator {
         regions.stream().map(Statement.Region::regionId).toList());
     RegionPool[] pools = regions.stream().map(this::createPool).toArray(RegionPool[]::new);
     for (int row = 0; row < rows.rowCount; row++) {
+      pools[rows.regions[row]].attributedCount += rows.attributedCounts[row];
+    }
+    for (int row = 0; row < rows.rowCount; row++) {
       RegionPool pool = pools[rows.regions[row]];
-      pool.deliveredJoules += pool.computeDeliveredJoules(rows.attributedJoules[row]);
+      deliveredJoulesByRow[row] = pool.computeDeliveredJoules(rows, row);
+      pool.deliveredJoules += deliveredJoulesByRow[row];
     }
     for (RegionPool pool : pools) {
       if (pool.getTotalWeight() == 0) {
@@ -97,16 +113,31 @@ final class ShareAccumulator {
   private RegionPool createPool(Statement.Region region) {
     var pool = new RegionPool();
     pool.shares = Math.multiplyExact(region.netPence(), sharesPerNetPenny);
-    pool.attributedJoules = region.energy().attributedJ();
     pool.readingCount = region.readingsCounted();
+    long attributedJoules = region.energy().attributedJ();
+    Statement.Assessment assessment = region.assessment();
+    pool.direction =
+        assessment == null ? Long.signum(attributedJoules) : sumDeviations(region).signum();
+    if (assessment != null && assessment.deliveredJ().signum() > 0) {
+      pool.displacedJoules =
+          Math.subtractExact(
+              assessment.deliveredJ().longValueExact(), pool.direction * attributedJoules);
+    }
     return pool;
   }
 
+  /** Returns the instructed energy less the baseline, with its sign. */
+  private static BigInteger sumDeviations(Statement.Region region) {
+    GbBalancingResult balancing = region.gbBalancing();
+    return balancing != null
+        ? balancing.offerJ().add(balancing.bidJ())
+        : Objects.requireNonNull(region.payAsInstructed()).lines().stream()
+            .map(line -> BigInteger.valueOf(line.instructedJ()))
+            .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
   private void addRow(Statement statement, RegionPool pool, int row) {
-    long weight =
-        pool.deliveredJoules > 0
-            ? pool.computeDeliveredJoules(rows.attributedJoules[row])
-            : rows.readingCounts[row];
+    long weight = pool.deliveredJoules > 0 ? deliveredJoulesByRow[row] : rows.readingCounts[row];
     long share = weight == 0 ? 0 : pool.computeShare(weight);
     int household = householdByBattery[rows.batteries[row]];
     addShare(household, share);

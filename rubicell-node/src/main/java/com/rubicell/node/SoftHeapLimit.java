@@ -41,10 +41,7 @@ public final class SoftHeapLimit {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("heap-limit").daemon().factory())
             .scheduleWithFixedDelay(
-                () ->
-                    limit.setLimit(
-                        hotSpot,
-                        Math.max(2 * pool.getCollectionUsage().getUsed(), configuredBytes)),
+                () -> limit.setLimit(hotSpot, configuredBytes, pool.getCollectionUsage().getUsed()),
                 1,
                 1,
                 TimeUnit.SECONDS);
@@ -67,18 +64,25 @@ public final class SoftHeapLimit {
     return !isAdjusting || !needsTouching(computeResidentBytes(reservedBytes));
   }
 
-  /** Half of the maximum stays free, so that touching cannot exhaust the heap. */
+  /**
+   * A burst of allocations overshoots the limit. Half of the maximum stays free, so that touching
+   * cannot exhaust the heap.
+   */
   private static long computeResidentBytes(long limitBytes) {
-    return Math.min(limitBytes + HEADROOM_BYTES, Runtime.getRuntime().maxMemory() / 2);
+    return Math.min(
+        limitBytes + Math.max(HEADROOM_BYTES, limitBytes / 8),
+        Runtime.getRuntime().maxMemory() / 2);
   }
 
   private boolean needsTouching(long residentBytes) {
     return residentBytes > touchedBytes + Math.max(HEADROOM_BYTES / 2, touchedBytes / 16);
   }
 
-  private void setLimit(HotSpotDiagnosticMXBean hotSpot, long minBytes) {
+  private void setLimit(HotSpotDiagnosticMXBean hotSpot, long configuredBytes, long liveBytes) {
     long maxBytes = Runtime.getRuntime().maxMemory();
-    long requestedBytes = Math.max(minBytes, reservedBytes);
+    // Growing would stall a new leader, so more frequent collections come first.
+    long neededBytes = 3 * liveBytes <= 2 * reservedBytes ? reservedBytes : 2 * liveBytes;
+    long requestedBytes = Math.max(configuredBytes, neededBytes);
     long targetBytes = computeResidentBytes(requestedBytes);
     if (reservedBytes > 0 && needsTouching(targetBytes)) {
       hotSpot.setVMOption(OPTION_NAME, Long.toString(maxBytes));

@@ -74,7 +74,7 @@ public final class JvmOptions {
               "-XX:SoftMaxHeapSize=" + selectMinHeapMegabytes(role) + "m",
               // A dispatch replica that took memory back after an idle time would stall a burst.
               role == NodeRole.DISPATCH ? "-XX:-ZUncommit" : "-XX:ZUncommitDelay=10",
-              "-Xmx6g"));
+              role == NodeRole.DISPATCH ? "-Xmx8g" : "-Xmx6g"));
     }
     if (!sharesFewCores) {
       // Returns the native memory of finished handshakes and compilations; see
@@ -86,14 +86,14 @@ public final class JvmOptions {
     }
     if (role == NodeRole.DISPATCH && !sharesFewCores) {
 
-      // One arena of 16 MiB, which is resident from the start. The default allocator would get new
+      // One arena of 64 MiB, which is resident from the start. The default allocator would get new
       // memory for the first large messages of a failover; see journal/failover.md.
       options.addAll(
           List.of(
               "-Dio.netty.allocator.type=pooled",
               "-Dio.netty.allocator.numDirectArenas=1",
               "-Dio.netty.allocator.numHeapArenas=0",
-              "-Dio.netty.allocator.maxOrder=11"));
+              "-Dio.netty.allocator.maxOrder=13"));
     }
     if (role == NodeRole.API && !sharesFewCores) {
       // At 33 requests a second the default thresholds take minutes to reach; see

@@ -239,7 +239,7 @@ final class SimulatedAdministrator {
       if (command instanceof Append(FleetImportPart _)) {
         // A client that was refused before its enrolment would back off for most of the run.
         context.scheduleWithin(
-            500, () -> cluster.devices.forEach(SimulatedDevice::connectUnlessInOutage));
+            500, () -> cluster.devices.forEach(SimulatedDevice::connectAfterImport));
       }
       if (!unansweredCommands.isEmpty()) {
         sendUntilAnswered(unansweredCommands.element());

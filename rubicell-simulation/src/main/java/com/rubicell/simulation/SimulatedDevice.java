@@ -30,6 +30,7 @@ final class SimulatedDevice {
   private final LinkModel linkModel;
   private long roundTripNanos;
   private long outageEndNanos;
+  private boolean hasAttachedTooEarly;
 
   /** Added to the client's choice, as by a load balancer, so that it can reach any gateway. */
   private int gatewayIndexOffset;
@@ -68,7 +69,12 @@ final class SimulatedDevice {
             options,
             batteries,
             ReadingOutbox.useMemoryOnly(),
-            failure -> context.traceEvent(() -> failure),
+            failure -> {
+              context.traceEvent(() -> failure);
+              hasAttachedTooEarly |=
+                  failure.contains("is not enrolled to hub")
+                      && cluster.fleet.findRatedWatts(batteryIds.getFirst(), 0).isEmpty();
+            },
             context.getRandom());
     client.connect();
   }
@@ -104,6 +110,16 @@ final class SimulatedDevice {
     gatewayIndexOffset = context.getRandom().nextInt(gateways.size());
     outageEndNanos = Math.max(outageEndNanos, context.getNowNanos() + durationNanos);
     context.simulation().schedule(durationNanos, this::connectUnlessInOutage);
+  }
+
+  /** A hub repeats a refused attach only after 30 s, which is longer than many runs. */
+  void connectAfterImport() {
+    if (hasAttachedTooEarly) {
+      hasAttachedTooEarly = false;
+      disconnectFor(0);
+    } else {
+      connectUnlessInOutage();
+    }
   }
 
   void connectUnlessInOutage() {

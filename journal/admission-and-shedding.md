@@ -45,6 +45,10 @@ once, read the ClientHello and start the newest, one in each turn of their loop.
 With the queue alone, a gateway that could do 100 handshakes a second collected 19,600 waiting sockets. Accepting those took its spare time, and the clients that it then closed doubled
 their backoff to 30 s. So the port closes while the queue would take over 8 s. A fixed length was not built: one that protects a starved gateway turns away a healthy one's share of a lost site.
 
+A handshake takes 0.9 ms, of which 60% is cryptography and 20% the JDK's validation of the certificate. It allocates 60 KB. With a soft heap limit of twice the live data, a storm made
+the collector run continuously. A gateway's limit now also leaves room for 4 s of its current allocation, up to 384 MB. With both ends of 9,000 connections in one process, two alternating
+runs each, the collector took 1.8 and 1.8 s instead of 6.3 and 5.5 s, beside 20 s of handshakes. The peak memory was 730 and 640 MB instead of 520 and 540.
+
 The benchmark hid all of this by allowing 512 attempts for each simulator thread. It now paces only a battery's first connection.
 
 ## Reconnection behind hubs

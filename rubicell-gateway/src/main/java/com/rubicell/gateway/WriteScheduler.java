@@ -100,6 +100,14 @@ final class WriteScheduler implements BatterySink {
   }
 
   @Override
+  public boolean isWriteImminent(BatterySession session) {
+    Device device = devices.getDeviceByHandle(session.getHandle());
+    return !device.isHub
+        && device.index < deadlinesMillis.length
+        && deadlinesMillis[device.index] <= tickMillis + RENEWAL_DELAY_MILLIS;
+  }
+
+  @Override
   public int getWriteGroup(int handle) {
     return devices.getDeviceByHandle(handle).isHub
         ? Integer.divideUnsigned(handle, MAX_HUB_BATCH_SIZE)

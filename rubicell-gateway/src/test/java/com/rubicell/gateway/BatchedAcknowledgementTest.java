@@ -4,6 +4,7 @@ import static com.rubicell.model.battery.StatusExtension.BATCHED_ACKNOWLEDGEMENT
 import static com.rubicell.model.battery.StatusExtension.CONTINUATION_FEATURE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 class BatchedAcknowledgementTest {
   private final GatewayFixture fixture = new GatewayFixture();
   private final JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+  private boolean answersProbes;
+  private int renewalCount;
 
   @Test
   void sendsThreeAcknowledgementsTogetherWithinFourSeconds() {
@@ -31,9 +34,44 @@ class BatchedAcknowledgementTest {
     assertEquals(1, takeAcknowledgements());
   }
 
+  @Test
+  void leaseRenewalsAddNoWrite() {
+    answersProbes = true;
+    // No probe or time record is due for 30 s after this.
+    sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 66);
+    fixture.dispatchPower(3000);
+    sendConfirmation(battery.awaitEvent("setpoint"), "apply_by_ms", "applied");
+    sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 6);
+    renewalCount = 0;
+    int previousWriteCount = battery.getGatewayWriteCount();
+
+    sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 24);
+
+    assertEquals(8, battery.getGatewayWriteCount() - previousWriteCount);
+    assertEquals(8, renewalCount);
+  }
+
+  private void answerProbes() {
+    while (answersProbes && battery.findEvent("renewal").isPresent()) {
+      JsonNode renewal = battery.awaitEvent("renewal");
+      if (renewal.get("setpoint_index").asLong() == 0) {
+        sendConfirmation(renewal, "hold_until_ms", "expired");
+      } else {
+        renewalCount++;
+      }
+    }
+  }
+
+  private void sendConfirmation(JsonNode command, String deadlineKey, String result) {
+    battery.sendReport(
+        "{'type':'confirmation','boot_id':7,'setpoint_index':%s,'deadline_ms':%s,'result':'%s'}"
+            .formatted(command.get("setpoint_index"), command.get(deadlineKey), result));
+  }
+
   /** Reports 900 ms after each second, and returns the PUBACKs in the second after each report. */
   private List<Integer> sendReports(int features, int reportCount) {
-    fixture.simulation.runFor(Duration.ofMillis(1900 - fixture.simulation.getTimeMillis() % 1000));
+    fixture.simulation.runFor(
+        Duration.ofMillis((1900 - fixture.simulation.getTimeMillis() % 1000) % 1000));
     List<Integer> acknowledgementCounts = new ArrayList<>();
     for (int index = 0; index < reportCount; index++) {
       battery.sendReport(
@@ -42,8 +80,12 @@ class BatchedAcknowledgementTest {
             'max_charge_w':5000,'max_discharge_w':5000,'features':%d},%s]
           """
               .formatted(
-                  1000 * index, features, JsonClient.formatReading(0, fixture.getSecond() - 1, 0)));
-      fixture.simulation.runFor(Duration.ofSeconds(1));
+                  fixture.simulation.getElapsedNanos() / 1_000_000,
+                  features,
+                  JsonClient.formatReading(0, fixture.getSecond() - 1, 0)));
+      fixture.simulation.runFor(Duration.ofMillis(1));
+      answerProbes();
+      fixture.simulation.runFor(Duration.ofMillis(999));
       acknowledgementCounts.add(takeAcknowledgements());
     }
     return acknowledgementCounts;

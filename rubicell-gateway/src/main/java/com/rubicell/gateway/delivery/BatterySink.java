@@ -34,6 +34,11 @@ public interface BatterySink {
    */
   void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent);
 
+  /** Returns whether a renewal would share a write that is due anyway, within a second. */
+  default boolean isWriteImminent(BatterySession session) {
+    return false;
+  }
+
   /**
    * Returns a number that the sessions whose commands share a write have in common, or {@link
    * #NO_WRITE_GROUP}. A group gets all its commands, even if the first one filled the slice.

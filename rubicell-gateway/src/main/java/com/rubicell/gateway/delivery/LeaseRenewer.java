@@ -34,8 +34,12 @@ final class LeaseRenewer {
         && nowMillis - session.state.leaseMillis >= holdTimeoutMillis / 4;
   }
 
+  /** Renews somewhat early if that saves a write, which costs more than all else for a status. */
   void renewLeaseIfDue(BatterySession session, long nowMillis) {
-    if (isRenewalDue(session, nowMillis) && clock.canSend(nowMillis)) {
+    boolean sharesWrite =
+        nowMillis - session.state.leaseMillis >= holdTimeoutMillis / 6
+            && sink.isWriteImminent(session);
+    if ((sharesWrite || isRenewalDue(session, nowMillis)) && clock.canSend(nowMillis)) {
       sink.sendRenewal(
           session,
           createRenewal(session, session.state.getAppliedIndex(), extendLease(session)),

@@ -69,9 +69,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = workloadOptions.loadWorkload();
-    if (workloadOptions.getName().equals(NamedWorkload.TRACKING.getLabel())) {
-      fieldOptions.setDefaultBatteryModel(FieldOptions.BatteryModelName.FIELD);
-    }
+    NamedWorkload.findByLabel(workloadOptions.getName()).ifPresent(fieldOptions::applyDefaults);
     var options =
         new BenchmarkOptions(
             periodSeconds,

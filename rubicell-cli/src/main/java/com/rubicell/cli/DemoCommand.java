@@ -35,7 +35,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int INSTRUCTIONS_PER_MINUTE = 600;
   private static final int DURATION_SECONDS = 20;
   private static final BenchmarkOptions OPTIONS =
-      new BenchmarkOptions(10, 6, false, true, List.of(), 2, 2, 0);
+      new BenchmarkOptions(10, 6, false, true, List.of("--household-model=field"), 2, 2, 0);
 
   /** Its backlog reaches into closed periods, which therefore get corrections. */
   private static final Outage OUTAGE = new Outage(3_000, List.of(), 3_000, 40, 20, 10, true);
@@ -117,6 +117,7 @@ public final class DemoCommand implements Callable<Integer> {
 
         Instructions  %d submitted in bursts of %d, %d accepted, %d refused%s
         Latency       acknowledged in %.0f ms (p50), %.0f ms (p99), over simulated field links
+        Homes         a battery without a setpoint serves its home; on average %.0f%% followed one
         Leader pause  %s stopped for 2 s; the slowest acknowledgement around it took %.0f ms
         Readings      %,d acknowledged, %,d counted
         Statements    %d signed, of which %d corrections; net total GBP %s
@@ -133,6 +134,7 @@ public final class DemoCommand implements Callable<Integer> {
         report.path("refusals").isEmpty() ? "" : " " + report.path("refusals"),
         report.at("/ack_ms/p50").asDouble(),
         report.at("/ack_ms/p99").asDouble(),
+        report.path("held_percent").asDouble(),
         report.at("/faults/0/nodes/0").asText(),
         report.at("/faults/0/ack_ms/max").asDouble(),
         report.at("/readings/acknowledged").asLong(),

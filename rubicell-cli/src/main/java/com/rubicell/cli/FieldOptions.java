@@ -5,6 +5,7 @@ import com.rubicell.loadtest.field.BatteryModel;
 import com.rubicell.loadtest.field.FieldConditions;
 import com.rubicell.loadtest.field.Firmware;
 import com.rubicell.loadtest.field.LinkModel;
+import com.rubicell.loadtest.workload.NamedWorkload;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -12,6 +13,9 @@ import picocli.CommandLine.Option;
 
 /** The options that select how simulated links and batteries behave. */
 final class FieldOptions {
+  private static final String EVENING_BATTERY_PARAMETERS =
+      "meter_step_j=3600;meter_step_percent=33";
+
   enum LinkModelName {
     FIELD,
     CONSTANT
@@ -46,20 +50,21 @@ final class FieldOptions {
       names = "--battery-model",
       paramLabel = "field|ideal",
       description =
-          "Whether batteries respond late and inexactly (default: ideal; field in bench --workload tracking).")
+          "Whether batteries respond late and inexactly (default: ideal; field in bench --workload tracking or evening).")
   private Optional<BatteryModelName> batteryModel = Optional.empty();
 
   @Option(
       names = "--battery-parameters",
       paramLabel = "PAIRS",
       description = "Changes the battery model, such as 'dead_time_s=10..18;output_percent=60'.")
-  private String batteryParameters = "";
+  private Optional<String> batteryParameters = Optional.empty();
 
   @Option(
       names = "--household-model",
       paramLabel = "field|none",
-      description = "Whether a battery without a setpoint serves its home (default: none).")
-  private HouseholdModelName householdModel = HouseholdModelName.NONE;
+      description =
+          "Whether a battery without a setpoint serves its home (default: none; field in bench --workload evening).")
+  private Optional<HouseholdModelName> householdModel = Optional.empty();
 
   @Option(
       names = "--firmware",
@@ -68,8 +73,15 @@ final class FieldOptions {
           "Released firmware uses no extension of the battery protocol (default: current).")
   private Firmware firmware = Firmware.CURRENT;
 
-  void setDefaultBatteryModel(BatteryModelName name) {
-    batteryModel = batteryModel.or(() -> Optional.of(name));
+  /** Fills in what the command line omits. */
+  void applyDefaults(NamedWorkload workload) {
+    if (workload == NamedWorkload.EVENING) {
+      householdModel = householdModel.or(() -> Optional.of(HouseholdModelName.FIELD));
+      batteryParameters = batteryParameters.or(() -> Optional.of(EVENING_BATTERY_PARAMETERS));
+    }
+    if (workload.holdsLevels()) {
+      batteryModel = batteryModel.or(() -> Optional.of(BatteryModelName.FIELD));
+    }
   }
 
   FieldConditions createConditions() {
@@ -78,8 +90,8 @@ final class FieldOptions {
         (linkModel == LinkModelName.FIELD ? LinkModel.FIELD : LinkModel.CONSTANT)
             .withParameters(linkParameters),
         (getBatteryModel() == BatteryModelName.FIELD ? BatteryModel.FIELD : BatteryModel.IDEAL)
-            .withParameters(batteryParameters),
-        householdModel == HouseholdModelName.FIELD,
+            .withParameters(batteryParameters.orElse("")),
+        getHouseholdModel() == HouseholdModelName.FIELD,
         firmware);
   }
 
@@ -90,8 +102,8 @@ final class FieldOptions {
         "--link-model=" + linkModel,
         "--link-parameters=" + linkParameters,
         "--battery-model=" + getBatteryModel(),
-        "--battery-parameters=" + batteryParameters,
-        "--household-model=" + householdModel,
+        "--battery-parameters=" + batteryParameters.orElse(""),
+        "--household-model=" + getHouseholdModel(),
         "--firmware=" + firmware);
   }
 
@@ -101,9 +113,13 @@ final class FieldOptions {
         .put("link_model", linkModel.name().toLowerCase(Locale.ROOT))
         .put("link_parameters", linkParameters)
         .put("battery_model", getBatteryModel().name().toLowerCase(Locale.ROOT))
-        .put("battery_parameters", batteryParameters)
-        .put("household_model", householdModel.name().toLowerCase(Locale.ROOT))
+        .put("battery_parameters", batteryParameters.orElse(""))
+        .put("household_model", getHouseholdModel().name().toLowerCase(Locale.ROOT))
         .put("firmware", firmware.name().toLowerCase(Locale.ROOT));
+  }
+
+  private HouseholdModelName getHouseholdModel() {
+    return householdModel.orElse(HouseholdModelName.NONE);
   }
 
   private BatteryModelName getBatteryModel() {

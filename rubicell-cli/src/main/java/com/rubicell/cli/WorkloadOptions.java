@@ -6,7 +6,6 @@ import com.rubicell.loadtest.workload.GeneratorOptions;
 import com.rubicell.loadtest.workload.NamedWorkload;
 import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.loadtest.workload.WorkloadDirectory;
-import com.rubicell.loadtest.workload.ZoneGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +24,7 @@ final class WorkloadOptions {
       required = true,
       paramLabel = "NAME|DIR",
       description =
-          "stress, emergency, tracking, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, soak, or a workload directory.")
+          "stress, emergency, tracking, evening, leader-pause, reconnect-storm, ruleset-change, profiles, random-faults, soak, or a workload directory.")
   private String name = "";
 
   @Option(
@@ -37,15 +36,16 @@ final class WorkloadOptions {
   @Option(
       names = "--regions",
       paramLabel = "N",
-      description = "The regions of a named workload, at most one for 50 batteries (default: 40).")
-  private int regionCount = GeneratorOptions.DEFAULT_REGION_COUNT;
+      description =
+          "The regions of a named workload, at most one for 50 batteries (default: 40; 330 for evening).")
+  private Optional<Integer> regionCount = Optional.empty();
 
   @Option(
       names = "--zones",
       paramLabel = "N",
       description =
-          "The network zones of a named workload, at least one for each region (default: none).")
-  private int zoneCount;
+          "The network zones of a named workload, at least one for each region (default: none; 4200 in 2,000,000 batteries for evening).")
+  private Optional<Integer> zoneCount = Optional.empty();
 
   @Option(
       names = "--instructions-per-minute",
@@ -57,7 +57,7 @@ final class WorkloadOptions {
       names = "--duration-s",
       paramLabel = "N",
       description =
-          "The length of a named workload after its quiet time (default: 60; 300 for tracking).")
+          "The length of a named workload after its quiet time (default: 60; 300 for tracking and evening).")
   private Optional<Integer> durationSeconds = Optional.empty();
 
   @Mixin private LoadShapeOptions shapeOptions = new LoadShapeOptions();
@@ -108,20 +108,17 @@ final class WorkloadOptions {
     Optional<NamedWorkload> named = NamedWorkload.findByLabel(name);
     if (named.isPresent()) {
       int batteryCount = (int) Math.rint(scale * GeneratorOptions.FULL_BATTERY_COUNT);
-      Workload workload =
-          named
-              .get()
-              .generateWorkload(
-                  shapeOptions.overrideDefaults(
-                      named
-                          .get()
-                          .createOptions(
-                              batteryCount,
-                              instructionsPerMinute,
-                              durationSeconds.orElse(named.get().getDefaultDurationSeconds()),
-                              seed)
-                          .withRegionCount(regionCount)));
-      return ZoneGenerator.assignZones(workload, zoneCount, seed);
+      NamedWorkload workload = named.get();
+      GeneratorOptions defaults =
+          workload.createOptions(
+              batteryCount,
+              instructionsPerMinute,
+              durationSeconds.orElse(workload.getDefaultDurationSeconds()),
+              seed);
+      return workload.generateWorkload(
+          shapeOptions.overrideDefaults(
+              regionCount.map(defaults::withRegionCount).orElse(defaults)),
+          zoneCount.orElse(workload.getDefaultZoneCount(batteryCount)));
     }
     if (!Files.isDirectory(Path.of(name))) {
       throw new IllegalArgumentException(

@@ -19,7 +19,8 @@ public final class ContinuousLoad {
   private ContinuousLoad() {}
 
   /**
-   * Connects the workload's fleet over TLS and cycles through its instructions, until interrupted.
+   * Connects the workload's fleet, with homes, over TLS and cycles through its instructions, until
+   * interrupted.
    */
   public static void runLoad(ClusterDirectory cluster, Workload workload)
       throws IOException, InterruptedException {
@@ -29,7 +30,7 @@ public final class ContinuousLoad {
             0,
             FleetOptions.GatewayAddress.listGateways(cluster.getTopology()),
             Optional.of(cluster.getAuthorityDirectory()),
-            FieldConditions.DEFAULT,
+            FieldConditions.DEFAULT.withHouseholds(),
             1,
             System.nanoTime());
     try (FleetSimulator _ = FleetSimulator.start(options, () -> new BatteryRecorder() {});

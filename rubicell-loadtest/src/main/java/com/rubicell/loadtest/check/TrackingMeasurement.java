@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class TrackingMeasurement {
   private static final String POWER_FILE = "power.csv";
   private static final int SAMPLES_PER_SECOND = 100;
   private static final int MIN_REGION_SIZE = 200;
+  private static final int MIN_LARGE_REGION_SIZE = 1_000;
   private static final int SETTLING_SECONDS = 30;
   private static final int WINDOW_SECONDS = 10;
   private static final double RESPONSE_FRACTION = 0.9;
@@ -61,6 +63,7 @@ final class TrackingMeasurement {
   private final long[][] meteredJoules;
 
   private final DoubleArrayList errorsPercent = new DoubleArrayList();
+  private final DoubleArrayList largeErrorsPercent = new DoubleArrayList();
   private final Latencies responses = new Latencies();
 
   TrackingMeasurement(Workload workload, long startNanos) {
@@ -83,8 +86,10 @@ final class TrackingMeasurement {
       PublishedJournal journal,
       ObjectNode report)
       throws IOException {
+    double heldSeconds = 0;
     for (HistoryScan scan :
         BatteryHistoryReader.replayHistories(historyDirectory, HistoryScan::new)) {
+      heldSeconds += scan.heldSeconds;
       for (int region = 0; region < regionIds.size(); region++) {
         for (int second = 0; second < secondCount; second++) {
           meteredJoules[region][second] += scan.joules[region][second];
@@ -95,16 +100,16 @@ final class TrackingMeasurement {
     writePower(historyDirectory.resolve(POWER_FILE), levelsByRegion);
     levelsByRegion.forEach(
         (regionId, levels) -> measureRegion(regionIds.indexOf(regionId), levels));
-    errorsPercent.sort(null);
-    report
-        .putObject("tracking_error_percent")
-        .put("p50", getErrorPercentile(50))
-        .put("p99", getErrorPercentile(99))
-        .put("max", getErrorPercentile(100));
+    addPercentiles(report.putObject("tracking_error_percent"), errorsPercent);
+    addPercentiles(report.putObject("large_region_error_percent"), largeErrorsPercent);
+    report.put(
+        "held_percent",
+        Math.round(1000 * heldSeconds / regionsByRow.length / Math.max(1, secondCount - 1)) / 10.0);
     report.set("response_ms", responses.toJson());
     report
         .putObject("tracking_samples")
         .put("windows", errorsPercent.size())
+        .put("large_region_windows", largeErrorsPercent.size())
         .put("changes", responses.getSampleCount());
   }
 
@@ -181,7 +186,7 @@ final class TrackingMeasurement {
           continue;
         }
         if (watts != 0 && regionSizes[region] >= MIN_REGION_SIZE) {
-          measureErrors(meteredJoules[region], watts, startSeconds, endSeconds);
+          measureErrors(region, watts, startSeconds, endSeconds);
         }
         if (point == 1) {
           double changeWatts =
@@ -200,13 +205,19 @@ final class TrackingMeasurement {
     }
   }
 
-  private void measureErrors(long[] joules, long watts, double startSeconds, double endSeconds) {
+  private void measureErrors(int region, long watts, double startSeconds, double endSeconds) {
     for (int second = (int) Math.ceil(startSeconds) + SETTLING_SECONDS;
         second + WINDOW_SECONDS <= endSeconds;
         second += WINDOW_SECONDS) {
       double meanWatts =
-          Arrays.stream(joules, second, second + WINDOW_SECONDS).average().orElseThrow();
-      errorsPercent.add(100 * Math.abs(meanWatts / watts - 1));
+          Arrays.stream(meteredJoules[region], second, second + WINDOW_SECONDS)
+              .average()
+              .orElseThrow();
+      double errorPercent = 100 * Math.abs(meanWatts / watts - 1);
+      errorsPercent.add(errorPercent);
+      if (regionSizes[region] >= MIN_LARGE_REGION_SIZE) {
+        largeErrorsPercent.add(errorPercent);
+      }
     }
   }
 
@@ -234,7 +245,15 @@ final class TrackingMeasurement {
     return endSeconds;
   }
 
-  private double getErrorPercentile(int percentile) {
+  private static void addPercentiles(ObjectNode object, DoubleArrayList errorsPercent) {
+    errorsPercent.sort(null);
+    object
+        .put("p50", getPercentile(errorsPercent, 50))
+        .put("p99", getPercentile(errorsPercent, 99))
+        .put("max", getPercentile(errorsPercent, 100));
+  }
+
+  private static double getPercentile(DoubleArrayList errorsPercent, int percentile) {
     int rank = Math.ceilDiv(errorsPercent.size() * percentile, 100);
     return rank == 0 ? 0 : Math.round(100 * errorsPercent.getDouble(rank - 1)) / 100.0;
   }
@@ -242,6 +261,32 @@ final class TrackingMeasurement {
   private final class HistoryScan implements BatteryRecorder {
     private final long originSecond = NANOSECONDS.toSeconds(originNanos);
     private final long[][] joules = new long[regionIds.size()][secondCount];
+    private final BitSet heldRows = new BitSet();
+
+    /** The time that batteries follow a setpoint, if those in {@link #heldRows} go on doing so. */
+    private double heldSeconds;
+
+    @Override
+    public void recordSetpoint(
+        int row, long timeNanos, long entryIndex, int powerWatts, boolean isApplied) {
+      if (isApplied && !heldRows.get(row)) {
+        heldRows.set(row);
+        heldSeconds += computeRemainingSeconds(timeNanos);
+      }
+    }
+
+    @Override
+    public void recordIdle(int row, long timeNanos) {
+      if (heldRows.get(row)) {
+        heldRows.clear(row);
+        heldSeconds -= computeRemainingSeconds(timeNanos);
+      }
+    }
+
+    private double computeRemainingSeconds(long timeNanos) {
+      return Math.clamp(
+          secondCount - (timeNanos - originNanos) / 1e9, 0, Math.max(0, secondCount - 1));
+    }
 
     @Override
     public void recordReadingCreated(int row, long timeNanos, long second, int energyJoules) {

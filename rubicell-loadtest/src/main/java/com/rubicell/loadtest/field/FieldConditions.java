@@ -14,4 +14,8 @@ public record FieldConditions(
     Firmware firmware) {
   public static final FieldConditions DEFAULT =
       new FieldConditions(true, LinkModel.FIELD, BatteryModel.IDEAL, false, Firmware.CURRENT);
+
+  public FieldConditions withHouseholds() {
+    return new FieldConditions(hasLinkDelay, linkModel, batteryModel, true, firmware);
+  }
 }

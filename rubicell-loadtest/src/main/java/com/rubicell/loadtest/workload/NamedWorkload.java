@@ -34,7 +34,14 @@ public enum NamedWorkload {
   /** A quiet fleet, and then irregular bursts that each export nearly all that it can. */
   EMERGENCY,
   /** Levels that are held for minutes, to compare the delivered power with the instructed. */
-  TRACKING;
+  TRACKING,
+  /** As {@link #TRACKING}, in many regions with zones, network limits and opt-outs. */
+  EVENING;
+
+  private static final int EVENING_REGION_COUNT = 330;
+
+  /** 2,000,000 batteries have 4,200 zones. */
+  private static final double EVENING_ZONES_PER_BATTERY = 4_200 / 2e6;
 
   private static final int FAULT_DURATION_MILLIS = 2_000;
   private static final int FAULT_INTERVAL_MILLIS = 10_000;
@@ -54,7 +61,16 @@ public enum NamedWorkload {
   }
 
   public int getDefaultDurationSeconds() {
-    return this == TRACKING ? 300 : 60;
+    return holdsLevels() ? 300 : 60;
+  }
+
+  /** Returns whether levels last long enough to compare the delivered power with them. */
+  public boolean holdsLevels() {
+    return this == TRACKING || this == EVENING;
+  }
+
+  public int getDefaultZoneCount(int batteryCount) {
+    return this == EVENING ? (int) Math.ceil(batteryCount * EVENING_ZONES_PER_BATTERY) : 0;
   }
 
   /** Returns this workload's default shape at the given size. */
@@ -65,12 +81,12 @@ public enum NamedWorkload {
     Range utilization =
         switch (this) {
           case EMERGENCY -> StressGenerator.EMERGENCY_UTILIZATION;
-          case TRACKING -> TrackingGenerator.UTILIZATION;
+          case TRACKING, EVENING -> TrackingGenerator.UTILIZATION;
           default -> StressGenerator.STRESS_UTILIZATION;
         };
     return new GeneratorOptions(
         batteryCount,
-        GeneratorOptions.DEFAULT_REGION_COUNT,
+        this == EVENING ? EVENING_REGION_COUNT : GeneratorOptions.DEFAULT_REGION_COUNT,
         instructionsPerMinute,
         durationSeconds,
         seed,
@@ -84,6 +100,19 @@ public enum NamedWorkload {
   }
 
   public Workload generateWorkload(GeneratorOptions options) {
+    return generateWorkload(options, getDefaultZoneCount(options.batteryCount()));
+  }
+
+  public Workload generateWorkload(GeneratorOptions options, int zoneCount) {
+    Workload workload =
+        ZoneGenerator.assignZones(generateWithoutZones(options), zoneCount, options.seed());
+    return this == EVENING
+        ? RestrictedLevels.scaleInstructions(
+            ZoneGenerator.addRestrictions(workload, options.seed()))
+        : workload;
+  }
+
+  private Workload generateWithoutZones(GeneratorOptions options) {
     var random = new SplittableRandom(options.seed());
     GeneratedFleet fleet =
         GeneratedFleet.generateFleet(
@@ -95,7 +124,7 @@ public enum NamedWorkload {
             random);
     var generator = new StressGenerator(this, options, fleet, random);
     List<ScheduledInstruction> instructions =
-        this == TRACKING
+        holdsLevels()
             ? new TrackingGenerator(options, fleet, random).generateInstructions()
             : generator.generateInstructions();
     long startMillis = options.quietSeconds() * 1_000L;
@@ -104,7 +133,7 @@ public enum NamedWorkload {
         fleet.rows(),
         instructions,
         switch (this) {
-          case STRESS, PROFILES, EMERGENCY, TRACKING -> List.of();
+          case STRESS, PROFILES, EMERGENCY, TRACKING, EVENING -> List.of();
           case LEADER_PAUSE ->
               List.of(
                   new Fault(

@@ -31,6 +31,36 @@ final class WorkloadTest {
       NamedWorkload.STRESS.createOptions(180_000, 2_000, 60, 1);
 
   @Test
+  void eveningInstructsEveryRegionAtOnceWithinItsRestrictions() {
+    GeneratorOptions options = NamedWorkload.EVENING.createOptions(20_000, 2_000, 300, 1);
+    Workload evening = NamedWorkload.EVENING.generateWorkload(options);
+    Workload unrestricted = NamedWorkload.TRACKING.generateWorkload(options);
+
+    assertEquals(330, evening.listRegionIds().size());
+    assertEquals(
+        330,
+        evening.instructions().stream()
+            .filter(row -> row.offsetMillis() < 1_000)
+            .map(ScheduledInstruction::regionIds)
+            .distinct()
+            .count());
+    assertEquals(
+        33,
+        evening.restrictions().stream()
+            .filter(row -> !row.restriction().zoneId().isEmpty())
+            .count());
+    // Each region has one zone, which a restriction limits to 20% to 60% of its rating.
+    long limitedCount =
+        IntStream.range(0, 330)
+            .filter(
+                i ->
+                    Math.abs(evening.instructions().get(i).powerWatts())
+                        < 0.61 * Math.abs(unrestricted.instructions().get(i).powerWatts()))
+            .count();
+    assertEquals(33, limitedCount);
+  }
+
+  @Test
   void generatesTheSpecifiedStressLoad() {
     Workload workload = NamedWorkload.STRESS.generateWorkload(FULL_SCALE);
     Map<String, Long> regionSizes =

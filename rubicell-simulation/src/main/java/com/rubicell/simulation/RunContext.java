@@ -16,6 +16,7 @@ record RunContext(
     Simulation simulation,
     AtomicReference<ClusterSettings> currentSettings,
     int firstAlgorithmVersion,
+    boolean hasHomes,
     Statistics statistics,
     boolean printsTrace) {
   /** The barrier assumes that two monotonic clocks differ by at most 1/512. */

@@ -2,6 +2,7 @@ package com.rubicell.simulation;
 
 import com.rubicell.client.battery.BatteryDevice;
 import com.rubicell.client.battery.ReadingQueue;
+import com.rubicell.loadtest.field.Household;
 import com.rubicell.loadtest.field.Inverter;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.model.battery.BatteryState;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -41,6 +43,7 @@ final class SimulatedBattery implements BatteryDevice {
   private final int driftPpm;
   private final int skewSeconds;
   private final Inverter inverter;
+  private final Household household;
   private final NavigableMap<Long, Reading> bufferedReadings = new TreeMap<>();
   private final List<Reading> acknowledgedReadings = new ArrayList<>();
   private BatteryState state;
@@ -84,6 +87,7 @@ final class SimulatedBattery implements BatteryDevice {
                 Optional.empty()),
             context.getRandom());
     this.state = new BatteryState(context.getRandom().nextLong());
+    this.household = new Household(new SplittableRandom(state.getBootId()));
     this.bootNanos = -context.drawDurationNanos(100_000);
     this.nextSecond = context.settings().settlementStartSecond();
   }
@@ -252,7 +256,7 @@ final class SimulatedBattery implements BatteryDevice {
 
   @Override
   public void collectReadings() {
-    if (getPowerWatts() != 0) {
+    if (isHeld()) {
       cluster.setpointChecker.checkHeldSetpoint(batteryId, state.getSetpointIndex());
     }
     long endSecond = device.client.toJournalTimeMillis(context.getNowNanos()) / 1000 + skewSeconds;
@@ -306,8 +310,12 @@ final class SimulatedBattery implements BatteryDevice {
         context.drawBoolean(0.02)
             ? ProtocolLimits.MAX_SAFE_INTEGER >> context.getRandom().nextInt(53)
             : getInstructionIndex();
-    int joules =
-        (int) (inverter.advanceTime(1000, deliversPower ? getPowerWatts() * 1000L : 0) / 1000);
+    int homeWatts = context.hasHomes() ? household.advanceTime(1000) : 0;
+    int watts = state.isActive(getUptimeMillis()) ? getPowerWatts() : homeWatts;
+    if (watts == 0 && homeWatts != 0 && isHeld()) {
+      context.statistics().incrementCount("seconds of homes held at 0 W");
+    }
+    int joules = (int) (inverter.advanceTime(1000, deliversPower ? watts * 1000L : 0) / 1000);
     if (metersRatedPower) {
       joules =
           cluster.fleet.findRatedWatts(batteryId, nextSecond).orElse(0)

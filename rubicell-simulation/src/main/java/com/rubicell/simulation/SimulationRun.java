@@ -61,6 +61,8 @@ final class SimulationRun {
             simulation,
             new AtomicReference<>(settings),
             firstAlgorithmVersion,
+            // A liveness check compares the setpoints with the level.
+            /* hasHomes= */ !scenario.checksLiveness() && Long.bitCount(seed) % 2 == 0,
             new Statistics(),
             printsTrace);
   }

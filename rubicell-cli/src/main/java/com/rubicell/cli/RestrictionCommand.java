@@ -87,6 +87,11 @@ public final class RestrictionCommand {
         description = "The energy that each battery keeps.")
     private Optional<Integer> reserveWattHours = Optional.empty();
 
+    @Option(
+        names = "--dry-run",
+        description = "Print the restrictions as they were read, without contacting the cluster.")
+    private boolean isDryRun;
+
     @Override
     public Integer call() throws IOException {
       boolean hasOptions =
@@ -104,6 +109,10 @@ public final class RestrictionCommand {
         throw new IllegalArgumentException(
             "give either FILE, or --id, --end and the other options of one restriction");
       }
+      if (isDryRun) {
+        printNormalized();
+        return 0;
+      }
       try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
         var restrictions = new RestrictionClient(client);
         RestrictionClient.Addition answer =
@@ -113,6 +122,18 @@ public final class RestrictionCommand {
         output.print(answer.json(), json -> printAddition(answer));
       }
       return 0;
+    }
+
+    private void printNormalized() throws IOException {
+      var text = new StringBuilder();
+      if (file.isPresent()) {
+        byte[] content = CsvReader.readBytes(file.get());
+        RestrictionCsv.write(RestrictionCsv.parse(file.get().toString(), content, Map.of()), text);
+        RestrictionCsv.listIgnoredColumns(content).forEach(column -> System.err.println("ignored column: " + column));
+      } else {
+        RestrictionCsv.write(List.of(RestrictionCsv.requirePlausibleUnits(createRestriction())), text);
+      }
+      System.out.print(text);
     }
 
     private Restriction createRestriction() {

@@ -69,6 +69,7 @@ final class RestrictionTest {
             DispatchReply.Refused.class,
             fixture.submitRequest(fixture.createRequest("more", 26_001, "north")));
     assertEquals(26_000, refusal.availableWatts());
+    assertTrue(refusal.detail().contains("restrictions apply to 4 of"), refusal.detail());
     fixture.requireAccepted(fixture.createRequest("all", 26_000, "north"));
   }
 
@@ -145,6 +146,8 @@ final class RestrictionTest {
   void holdsABatteryAtItsReserveWithAndWithoutAnInstruction() {
     TestInverter low = connectInverter("in-0", 8_500);
     TestInverter high = connectInverter("in-1", 9_500);
+    low.homeWatts = 700;
+    high.homeWatts = 700;
     requireAdded(
         new Restriction(
             "storm",
@@ -160,6 +163,12 @@ final class RestrictionTest {
       assertTrue(isHeld(low) && !isHeld(high), "after " + second + " s");
       fixture.runForMillis(1_000);
     }
+    fixture.restartReplica(fixture.awaitLeader());
+    for (int second = 0; second < 620; second++) {
+      assertEquals(0, low.outputWatts, "after a failover and " + second + " s");
+      fixture.runForMillis(1_000);
+    }
+    assertEquals(700, high.outputWatts);
     fixture.requireAccepted(
         InstructionRequest.createConstant(
             "short", getTimeMillis(), List.of("north"), 0, 30_000, 10));
@@ -229,7 +238,6 @@ final class RestrictionTest {
   private TestInverter connectInverter(String batteryId, int chargeWattHours) {
     var inverter = new TestInverter();
     inverter.chargeWattHours = chargeWattHours;
-    inverter.sendsReadings = false;
     fixture.connectInverter(batteryId, inverter);
     fixture.runForMillis(4_000);
     return inverter;

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
@@ -221,7 +222,7 @@ final class InstructionDecision {
                 .splitBooking(regionIndexes, profile, context.splitter().getParallelLoop())
             : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
-      return createCapacityRefusal(infeasible, regionIndexes, isBooking);
+      return createCapacityRefusal(infeasible, regionIndexes, profile.getSpan());
     }
     List<RegionSplit> splits = ((Splitter.Feasible) result).regions();
     Optional<String> excess = SizeLimits.findSetpointExcess(splits);
@@ -424,12 +425,19 @@ final class InstructionDecision {
   }
 
   private Refusal createCapacityRefusal(
-      Splitter.Infeasible infeasible, int[] regionIndexes, boolean isBooking) {
+      Splitter.Infeasible infeasible, int[] regionIndexes, Span span) {
+    boolean isBooking = span.startMillis() > timeMillis;
     Direction direction = infeasible.requestedWatts() > 0 ? Direction.EXPORT : Direction.IMPORT;
     long slowLinkWatts =
         Arrays.stream(regionIndexes)
             .mapToLong(
                 index -> context.state().getFleet().getRegion(index).sumSlowLinkWatts(direction))
+            .sum();
+    RestrictionLedger restrictions = state.getRestrictions();
+    long restrictedCount =
+        Arrays.stream(regionIndexes)
+            .mapToObj(index -> isBooking ? restrictions.getLimits(index, span) : restrictions.getSetpointLimits(index, span))
+            .mapToLong(limits -> limits.countRestricted(direction))
             .sum();
     return createRefusal(
         RefusalReason.INSUFFICIENT_CAPACITY,
@@ -440,6 +448,7 @@ final class InstructionDecision {
             + " W is available for "
             + Math.ceilDiv(infeasible.durationMillis(), 1000)
             + (isBooking ? " s from start_at, beside the energy that is already booked" : " s")
+            + (restrictedCount == 0 ? "" : "; restrictions apply to " + restrictedCount + " of the batteries")
             + (slowLinkWatts == 0
                 ? ""
                 : "; another " + slowLinkWatts + " W of rated power is on slow links"));

@@ -29,6 +29,16 @@ public record BatteryLimits(
     return direction == Direction.EXPORT ? exportWatts : importWatts;
   }
 
+  /** Counts the batteries that have a limit or, for export, a reserve. */
+  public int countRestricted(Direction direction) {
+    int count = 0;
+    for (int row = 0; row < offsets.length; row++) {
+      boolean hasReserve = direction == Direction.EXPORT && reserveWattHours[row] > 0;
+      count += hasReserve || getWatts(direction)[row] != UNLIMITED ? 1 : 0;
+    }
+    return count;
+  }
+
   /**
    * Returns the charge level at which a battery stops exporting. It enters that level at least an
    * eighth of a level above the row's reserve.

@@ -129,9 +129,11 @@ public final class RestrictionCommand {
       if (file.isPresent()) {
         byte[] content = CsvReader.readBytes(file.get());
         RestrictionCsv.write(RestrictionCsv.parse(file.get().toString(), content, Map.of()), text);
-        RestrictionCsv.listIgnoredColumns(content).forEach(column -> System.err.println("ignored column: " + column));
+        RestrictionCsv.listIgnoredColumns(content)
+            .forEach(column -> System.err.println("ignored column: " + column));
       } else {
-        RestrictionCsv.write(List.of(RestrictionCsv.requirePlausibleUnits(createRestriction())), text);
+        RestrictionCsv.write(
+            List.of(RestrictionCsv.requirePlausibleUnits(createRestriction())), text);
       }
       System.out.print(text);
     }

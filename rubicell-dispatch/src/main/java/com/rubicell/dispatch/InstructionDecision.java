@@ -1,11 +1,11 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.DeferredRisks;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
@@ -436,7 +436,11 @@ final class InstructionDecision {
     RestrictionLedger restrictions = state.getRestrictions();
     long restrictedCount =
         Arrays.stream(regionIndexes)
-            .mapToObj(index -> isBooking ? restrictions.getLimits(index, span) : restrictions.getSetpointLimits(index, span))
+            .mapToObj(
+                index ->
+                    isBooking
+                        ? restrictions.getLimits(index, span)
+                        : restrictions.getSetpointLimits(index, span))
             .mapToLong(limits -> limits.countRestricted(direction))
             .sum();
     return createRefusal(
@@ -448,7 +452,9 @@ final class InstructionDecision {
             + " W is available for "
             + Math.ceilDiv(infeasible.durationMillis(), 1000)
             + (isBooking ? " s from start_at, beside the energy that is already booked" : " s")
-            + (restrictedCount == 0 ? "" : "; restrictions apply to " + restrictedCount + " of the batteries")
+            + (restrictedCount == 0
+                ? ""
+                : "; restrictions apply to " + restrictedCount + " of the batteries")
             + (slowLinkWatts == 0
                 ? ""
                 : "; another " + slowLinkWatts + " W of rated power is on slow links"));

@@ -312,7 +312,8 @@ final class ScheduleChecker {
       double errorWatts =
           (double) (watts[point] - span.levelWatts[next - 1])
               - fraction * (double) (span.levelWatts[next] - span.levelWatts[next - 1]);
-      // A point inside a ramp is rounded to a watt at most twice, or three times if a restriction ends the ramp early. Any other point is exact.
+      // A point inside a ramp is rounded to a watt at most twice, or three times if a restriction
+      // ends the ramp early. Any other point is exact.
       boolean isInsideRamp = fraction != 0 && span.levelWatts[next] != span.levelWatts[next - 1];
       if (Math.abs(errorWatts) >= (!isInsideRamp ? 1 : endsAtRestriction ? 3 : 2)
           || (fraction != 0 && isConstant && !(endsAtRestriction && point == last))) {

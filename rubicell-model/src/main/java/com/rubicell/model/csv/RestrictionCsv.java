@@ -1,6 +1,7 @@
 package com.rubicell.model.csv;
 
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Restriction;
 import java.time.Instant;
 import java.util.HashSet;
@@ -31,6 +32,10 @@ public final class RestrictionCsv {
 
   private static final Pattern BATTERY_SEPARATOR = Pattern.compile("\\s*+\\|\\s*+");
 
+  /** A limit under another name or in another unit must not be ignored. */
+  private static final Pattern LIMIT_NAME =
+      Pattern.compile("(max|maximum)?(export|import|reserve)(limit)?([km]?wh?)?");
+
   /** No inverter follows a smaller setpoint, so a smaller value is in the wrong unit. */
   private static final int MIN_VALUE = 100;
 
@@ -44,25 +49,36 @@ public final class RestrictionCsv {
   public static List<Restriction> parse(
       String sourceName, byte[] content, Map<String, String> errorById) {
     Set<String> ids = new HashSet<>();
-    return CsvReader.parse(
-        sourceName,
-        content,
-        REQUIRED_COLUMNS,
-        row -> {
-          String id = row.getIdentifier(ID_COLUMN);
-          if (!ids.add(id)) {
-            throw row.createError(ID_COLUMN, "must be unique");
-          }
-          if (errorById.containsKey(id)) {
-            throw new IllegalArgumentException(id + ": " + errorById.get(id));
-          }
-          return parseRow(
-              row,
-              row.hasValue("start_at")
-                  ? Optional.of(parseMillis(row, "start_at"))
-                  : Optional.empty(),
-              parseMillis(row, "end_at"));
-        });
+    List<Restriction> restrictions =
+        CsvReader.parse(
+            sourceName,
+            content,
+            REQUIRED_COLUMNS,
+            row -> {
+              String id = row.getIdentifier(ID_COLUMN);
+              if (!ids.add(id)) {
+                throw row.createError(ID_COLUMN, "must be unique");
+              }
+              if (errorById.containsKey(id)) {
+                throw new IllegalArgumentException(id + ": " + errorById.get(id));
+              }
+              return parseRow(
+                  row,
+                  row.hasValue("start_at")
+                      ? Optional.of(parseMillis(row, "start_at"))
+                      : Optional.empty(),
+                  parseMillis(row, "end_at"));
+            });
+    for (String column : listIgnoredColumns(content)) {
+      if (LIMIT_NAME.matcher(CsvTable.normalizeName(column)).matches()) {
+        throw new CsvException(
+            sourceName
+                + ": the column '"
+                + Fields.abbreviateText(column)
+                + "' seems to be a limit, but is none of max_export_w, max_import_w and reserve_wh; rename or remove it");
+      }
+    }
+    return restrictions;
   }
 
   public static void write(List<Restriction> restrictions, Appendable output) {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -190,6 +191,14 @@ final class CsvReaderTest {
     assertError(
         () -> parseFleet(text + "b,south,500,500,900,z1,h\n"), "line 3", "zone z1", "south");
     assertError(() -> parseFleet(text + "b,north,500,500,900,Z1,h\n"), "line 3", "letter case");
+  }
+
+  @Test
+  void refusesARestrictionsLimitInAnotherUnit() {
+    byte[] content =
+        "restriction_id,zone_id,start_at,end_at,max_export_w,Max import (kW)\nr,z,,2027-03-21 17:00,900,5\n"
+            .getBytes(UTF_8);
+    assertError(() -> RestrictionCsv.parse("r.csv", content, Map.of()), "'Max import (kW)'");
   }
 
   private static List<FleetRow> parseFleet(String text) {

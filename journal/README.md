@@ -27,6 +27,7 @@ named `collected-*` hold the smaller ones of an area.
 - [A region's level during an outage](outage-level.md)
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
+- [Restrictions](restrictions.md)
 - [Outcomes and fleet imports](outcomes-and-imports.md)
 - [Instructions that an outage leaves unsent](unsent-instructions.md)
 - [The dispatch leader's thread](leader-thread.md)
@@ -46,6 +47,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Links over 200 ms](long-links.md)
 - [Gateways that cannot send](slow-gateways.md)
 - [Delivery when CPUs are short](overload.md)
+- [Admission and shedding](admission-and-shedding.md)
 - [Each delivery mechanism alone](delivery-mechanisms.md)
 - [Gateway I/O](gateway-io.md)
 - [The reconnect storm at the gateway](reconnect-storm.md)
@@ -69,12 +71,15 @@ named `collected-*` hold the smaller ones of an area.
 - [The attestation format](attestation-format.md)
 - [What a passing verification must cover](audit-completeness.md)
 - [Auditing without a person](continuous-audit.md)
+- [A fork between two audits](forks-between-audits.md)
 - [A second verifier from the specification alone](second-verifier.md)
 - [The speed and size of a full period](verify-speed.md)
 - [Answering a household](household-queries.md)
 - [Paying against a baseline, with readings missing](baseline-rule.md)
 - [The baseline of a region for which none was imported](measured-baseline.md)
-- [Meter corrections: a design that needs no new algorithm version](meter-corrections.md)
+- [Baselines from history](baselines-from-history.md)
+- [Meter corrections](meter-corrections.md)
+- [Dividing a month among households](payout.md)
 
 ## Operations
 
@@ -96,12 +101,14 @@ named `collected-*` hold the smaller ones of an area.
 - [The servers' cores and memory after the sparse split](server-cost.md)
 - [What the fixes of format versions 3 and 4 cost](cost-of-correctness-fixes.md)
 - [Separate machines: real faults, and how far the design scales](separate-machines.md)
+- [2,000,000 connections on separate hosts](two-million-connections.md)
 - [Long runs: an hour of faults, a live period and a whole day](long-runs.md)
 
 ## Tests and reviews
 
 - [Simulating the whole system](whole-system-simulation.md)
 - [Widening the simulation](wider-simulation.md)
+- [A cost of computation in the simulation](cost-of-computation.md)
 - [Checking promises from client histories](history-checker.md)
 - [An independent check of the promises](independent-promise-check.md)
 - [Evidence that the tests of faults A and B can fail](fault-evidence.md)

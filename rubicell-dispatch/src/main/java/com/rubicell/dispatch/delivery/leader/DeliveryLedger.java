@@ -10,7 +10,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The committed setpoints whose outcomes are not yet final. Identical on every replica. */
@@ -19,6 +21,9 @@ final class DeliveryLedger {
 
   private final DeliveryHost host;
   private final NavigableMap<DeliveryKey, OpenDelivery> deliveries = new TreeMap<>();
+
+  /** A page of the feed counts the open setpoints of each of its instructions. */
+  private final Map<Long, Set<DeliveryKey>> keysByInstruction = new TreeMap<>();
 
   /** The closed delivery with the highest index in each region. */
   private final Map<Integer, ClosedDelivery> closedByRegion = new TreeMap<>();
@@ -70,6 +75,9 @@ final class DeliveryLedger {
       putDelivery(updated);
       return;
     }
+    keysByInstruction.computeIfPresent(
+        open.instructionIndex(),
+        (_, keys) -> keys.remove(open.key()) && keys.isEmpty() ? null : keys);
     DeliveryCounts counts = countFinalOutcomes(updated, delivery.superseded());
     host.addClosedDelivery(open.instructionIndex(), counts);
     putClosedDelivery(new ClosedDelivery(open.key(), counts));
@@ -92,8 +100,8 @@ final class DeliveryLedger {
   }
 
   DeliveryCounts countOpenSetpoints(long instructionIndex) {
-    return deliveries.values().stream()
-        .filter(open -> open.instructionIndex() == instructionIndex)
+    return keysByInstruction.getOrDefault(instructionIndex, Set.of()).stream()
+        .map(deliveries::get)
         .map(this::countProvisionalOutcomes)
         .reduce(DeliveryCounts.ZERO, DeliveryCounts::add);
   }
@@ -131,6 +139,7 @@ final class DeliveryLedger {
 
   void restoreSnapshot(DeliverySnapshot snapshot) {
     deliveries.clear();
+    keysByInstruction.clear();
     snapshot.openDeliveries().forEach(this::putDelivery);
     closedByRegion.clear();
     snapshot.lastClosedDeliveries().forEach(this::putClosedDelivery);
@@ -195,6 +204,9 @@ final class DeliveryLedger {
 
   private void putDelivery(OpenDelivery delivery) {
     deliveries.put(delivery.key(), delivery);
+    keysByInstruction
+        .computeIfAbsent(delivery.instructionIndex(), _ -> new TreeSet<>())
+        .add(delivery.key());
   }
 
   private static int countBits(byte[] bitmap) {

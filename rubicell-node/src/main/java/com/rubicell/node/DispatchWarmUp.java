@@ -8,6 +8,7 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.split.ParallelLoop;
+import com.rubicell.dispatch.split.SplitWarmUp;
 import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.gateway.delivery.BatterySink;
 import com.rubicell.gateway.delivery.GatewayDelivery;
@@ -70,6 +71,7 @@ final class DispatchWarmUp implements BatterySink {
   private final DispatchClient client;
   private final ByteBuffer directBuffer = ByteBuffer.allocateDirect(1 << 20);
   private List<NodeId> isolatedNodes = List.of();
+  private final SplitWarmUp splits;
   private int acceptedCount;
 
   DispatchWarmUp(ParallelLoop parallelLoop) {
@@ -96,12 +98,14 @@ final class DispatchWarmUp implements BatterySink {
             new LeaderTracker(gatewayEnvironment, SETTINGS),
             this,
             List::of);
-    // This fleet is too small for the leader to use the loop.
+    splits = new SplitWarmUp(SETTINGS, parallelLoop, gatewayEnvironment.getRandom());
+    // These fleets are too small for a split to use the loop.
     parallelLoop.runIterations(REGION_COUNT, _ -> {});
   }
 
   /** Dispatches bursts with a failover in each, and returns the number of accepted instructions. */
   int runWorkload() {
+    splits.runSplits();
     cluster.runFor(SETTLING_TIME);
     enrolFleet();
     for (int number = 0; number < INSTRUCTION_COUNT; number += BURST_SIZE) {

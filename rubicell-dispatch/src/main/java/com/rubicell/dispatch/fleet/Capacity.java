@@ -1,9 +1,9 @@
 package com.rubicell.dispatch.fleet;
 
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
 
 /**
  * What each battery of a region can deliver in one direction, as magnitudes.
@@ -91,25 +91,32 @@ public record Capacity(
     return replaceWatts(watts, remainingWatts);
   }
 
-  /** Returns a copy in which each battery is a class of its own. */
-  public Capacity replaceWatts(IntUnaryOperator wattsByOffset) {
-    int[] watts = new int[offsetCount];
-    int[] linkClasses = new int[offsetCount];
-    int[] counts = new int[offsetCount];
+  /** Returns a copy with lower capacities. A battery that keeps a part gets a class of its own. */
+  public Capacity reduceWatts(int[] wattsByOffset) {
+    int classCount = wattsByClass.length;
+    var watts = new IntArrayList(wattsByClass);
+    var linkClasses = new IntArrayList(linkClassByClass, 0, classCount);
+    var counts = IntArrayList.wrap(new int[classCount]);
     int[] classes = new int[offsetCount];
     long newTotalWatts = 0;
     for (int offset = 0; offset < offsetCount; offset++) {
-      watts[offset] = wattsByOffset.applyAsInt(offset);
-      linkClasses[offset] = getLinkClass(offset);
-      counts[offset] = 1;
-      classes[offset] = offset;
-      newTotalWatts += watts[offset];
+      int newWatts = wattsByOffset[offset];
+      int classIndex = newWatts == 0 ? BatteryClasses.NO_CAPACITY : classByOffset[offset];
+      if (newWatts != wattsByClass[classIndex]) {
+        linkClasses.add(linkClassByClass[classIndex]);
+        classIndex = watts.size();
+        watts.add(newWatts);
+        counts.add(0);
+      }
+      classes[offset] = classIndex;
+      counts.elements()[classIndex]++;
+      newTotalWatts += newWatts;
     }
     return new Capacity(
         direction,
-        watts,
-        linkClasses,
-        counts,
+        watts.toIntArray(),
+        linkClasses.elements(),
+        counts.elements(),
         classes,
         membersByLinkClass,
         offsetCount,

@@ -221,7 +221,8 @@ public final class EnergyProjection {
     Long2LongOpenHashMap joulesByGroup = new Long2LongOpenHashMap();
     if (flowIndex >= 0
         && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
-        && flows.stream().anyMatch(flow -> flow.isBaseline() || flow.direction() != direction)) {
+        && flows.stream().anyMatch(flow -> flow.isBaseline() || flow.direction() != direction)
+        && (getScheduledOutcome().hasExchange() || getScheduledOutcome().sumMissingJoules() > 0)) {
       var plan = new EnergyPlan(addMargins(estimate), flows, MAX_PLAN_STEP_COUNT);
       for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
         joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));

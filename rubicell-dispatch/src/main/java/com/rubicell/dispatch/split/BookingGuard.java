@@ -3,10 +3,14 @@ package com.rubicell.dispatch.split;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.ChargeEstimate;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.Schedule;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.LongFunction;
 
 /**
@@ -27,6 +31,12 @@ final class BookingGuard {
 
   /** The time of the re-split that is being prepared. */
   private long resplitMillis;
+
+  /** Every draft of that re-split follows the same order. */
+  private final Map<Direction, Order> orderByDirection = new EnumMap<>(Direction.class);
+
+  private record Order(
+      EnergyProjection projection, long[] usableJoules, Long2LongMap joulesByGroup) {}
 
   BookingGuard(DispatchState state, LongFunction<BookingPlanner> plannerSource) {
     this.state = state;
@@ -58,6 +68,7 @@ final class BookingGuard {
   boolean prepareResplit(
       Schedule.Level level, long startIndex, Splitter.Cause cause, long timeMillis) {
     resplitMillis = timeMillis;
+    orderByDirection.clear();
     // An instruction for now has its first setpoints in its own entry.
     boolean followsBooking = startIndex != level.instructionIndex();
     return cause == Splitter.Cause.CORRECTION
@@ -68,6 +79,19 @@ final class BookingGuard {
 
   /** See {@link OrderedCapacity}. {@link #prepareResplit} must have returned true. */
   Capacity applyOrder(int regionIndex, Capacity limits, long requiredWatts, long durationMillis) {
+    Order order =
+        orderByDirection.computeIfAbsent(
+            limits.direction(), direction -> planOrder(regionIndex, direction));
+    return OrderedCapacity.selectBatteries(
+        order.projection()::getGroupKey,
+        limits,
+        order.usableJoules(),
+        order.joulesByGroup(),
+        requiredWatts,
+        durationMillis);
+  }
+
+  private Order planOrder(int regionIndex, Direction direction) {
     Region region = state.getFleet().getRegion(regionIndex);
     ChargeEstimate estimate =
         state
@@ -78,13 +102,10 @@ final class BookingGuard {
                 state.getSchedule().findAssignment(regionIndex),
                 resplitMillis);
     EnergyProjection projection = plannerSource.apply(resplitMillis).getProjection(regionIndex);
-    return OrderedCapacity.selectBatteries(
-        projection::getGroupKey,
-        limits,
-        estimate.listUsableJoules(limits.direction(), region),
-        projection.planGroupJoules(estimate, limits.direction()),
-        requiredWatts,
-        durationMillis);
+    return new Order(
+        projection,
+        estimate.listUsableJoules(direction, region),
+        projection.planGroupJoules(estimate, direction));
   }
 
   private boolean decideOrder(int regionIndex, boolean followsBooking, long timeMillis) {

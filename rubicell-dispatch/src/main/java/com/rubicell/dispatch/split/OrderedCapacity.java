@@ -7,7 +7,6 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /** Restricts a split to the batteries whose use leaves the most energy for later bookings. */
@@ -30,14 +29,16 @@ final class OrderedCapacity {
       long durationMillis) {
     long seconds = Math.ceilDiv(durationMillis, 1000);
     long[] watts = new long[limits.offsetCount()];
-    Arrays.setAll(watts, limits::getWatts);
-    long[] maxShares = new long[limits.offsetCount()];
-    Arrays.setAll(maxShares, i -> isDeprioritized(limits, i) ? 0 : limits.getWatts(i) * seconds);
+    long[] maxShares = new long[watts.length];
+    for (int i = 0; i < watts.length; i++) {
+      watts[i] = limits.getWatts(i);
+      maxShares[i] = isDeprioritized(limits, i) ? 0 : watts[i] * seconds;
+    }
     long[] shares = new long[maxShares.length];
     long missingJoules = requiredWatts * seconds;
     if (!joulesByGroup.isEmpty()) {
       fillGroups(shares, groupKeySource, joulesByGroup, missingJoules, maxShares, joules, watts);
-      missingJoules -= Arrays.stream(shares).sum();
+      missingJoules -= Proportions.sumValues(shares);
     }
     // The second pass takes energy that the batteries are not sure to have.
     for (int pass = 0; pass < 2 && missingJoules > 0; pass++) {
@@ -50,18 +51,24 @@ final class OrderedCapacity {
       }
       missingJoules =
           new WaterFilling().reduceShares(addedShares, missingJoules, remainingJoules, watts);
-      Arrays.setAll(shares, i -> shares[i] + addedShares[i]);
+      for (int i = 0; i < shares.length; i++) {
+        shares[i] += addedShares[i];
+      }
     }
-    return limits.replaceWatts(
-        offset ->
-            isDeprioritized(limits, offset)
-                ? limits.getWatts(offset)
-                : Math.min(
-                    limits.getWatts(offset),
-                    shares[offset] == 0
-                        ? 0
-                        : Math.max(
-                            Capacity.MIN_WATTS, (int) Math.ceilDiv(shares[offset], seconds))));
+    int[] newWatts = new int[shares.length];
+    for (int i = 0; i < shares.length; i++) {
+      // A deprioritized battery has no share, and keeps its limit.
+      newWatts[i] =
+          (int)
+              (shares[i] == maxShares[i]
+                  ? watts[i]
+                  : shares[i] == 0
+                      ? 0
+                      : Math.min(
+                          watts[i],
+                          Math.max(Capacity.MIN_WATTS, Math.ceilDiv(shares[i], seconds))));
+    }
+    return limits.reduceWatts(newWatts);
   }
 
   private static void fillGroups(

@@ -38,14 +38,14 @@ public final class ResplitPlanner {
   /** For what no entry announces: the metered power, a missed stop, and the ends of delays. */
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-  /** Re-splits of this many batteries take about 3 ms, and first checks of four times as many. */
-  private static final int BATTERIES_PER_TIME_SLICE = 50_000;
+  /** Drafts of this many batteries take about 3 ms, and first checks of three times as many. */
+  private static final int BATTERIES_PER_TIME_SLICE = 75_000;
 
   /** What the smallest re-split costs, in batteries. Any check costs half as much. */
   private static final int MIN_RESPLIT_COST = 500;
 
-  private static final int CHECK_COST_DIVISOR = 4;
-  private static final long SLICE_PAUSE_NANOS = 3_000_000;
+  private static final int CHECK_COST_DIVISOR = 3;
+  private static final long SLICE_PAUSE_NANOS = 2_000_000;
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -64,7 +64,9 @@ public final class ResplitPlanner {
    */
   private final long startMillis;
 
+  /** With the splitter's count of drafted batteries, the work of the present time slice. */
   private long slicedBatteryCount;
+
   private boolean isPausing;
 
   private record Check(
@@ -101,7 +103,7 @@ public final class ResplitPlanner {
     long timeMillis = log.getTimeMillis();
     boolean admitsCorrections = log.admitsRecurringEntries();
     agenda.extendTo(state.getRegionCount());
-    slicedBatteryCount = 0;
+    slicedBatteryCount = -splitter.getDraftedBatteryCount();
     for (int regionIndex = agenda.findDueRegion(timeMillis);
         regionIndex >= 0;
         regionIndex = agenda.findDueRegion(timeMillis)) {
@@ -110,14 +112,15 @@ public final class ResplitPlanner {
           && !fleetChanges.isChangeDue(regionIndex, timeMillis)
           && (starter.followSchedule(regionIndex, timeMillis)
               || (admitsCorrections && planRegion(regionIndex, timeMillis)))) {
-        slicedBatteryCount += Math.max(MIN_RESPLIT_COST, state.getBatteryCount(regionIndex));
+        slicedBatteryCount +=
+            MIN_RESPLIT_COST + state.getBatteryCount(regionIndex) / CHECK_COST_DIVISOR;
         if (!log.canUseReserve()) {
           return;
         }
         admitsCorrections = log.admitsRecurringEntries();
       }
       scheduleVisit(regionIndex, timeMillis);
-      if (slicedBatteryCount >= BATTERIES_PER_TIME_SLICE) {
+      if (slicedBatteryCount + splitter.getDraftedBatteryCount() >= BATTERIES_PER_TIME_SLICE) {
         isPausing = true;
         log.schedule(
             SLICE_PAUSE_NANOS,
@@ -322,8 +325,6 @@ public final class ResplitPlanner {
             || !Arrays.equals(rotated.split().heldOffsets(), assignment.split().heldOffsets());
     if (isChanged) {
       appendSplit(level, rotated, timeMillis);
-    } else {
-      slicedBatteryCount += state.getBatteryCount(level.regionIndex());
     }
     return isChanged;
   }

@@ -38,6 +38,9 @@ public final class Splitter {
    */
   private static final long FREQUENT_INTERVAL_MILLIS = 10_000;
 
+  /** A draft in the order for bookings costs this many others. */
+  private static final long ORDER_COST_FACTOR = 3;
+
   private final DispatchState state;
   private final ParallelLoop parallelLoop;
   private final Correction.Source corrections;
@@ -45,6 +48,8 @@ public final class Splitter {
   private final BookingGuard bookings;
   private final ReserveHolder reserves;
   private final RegionTable<RegionHistory> historyByRegion = new RegionTable<>();
+
+  private long draftedBatteryCount;
 
   /** A region's latest split, which may not be applied yet, and when its last two levels began. */
   private static final class RegionHistory {
@@ -259,6 +264,9 @@ public final class Splitter {
       Cause cause,
       boolean isOrdered,
       long timeMillis) {
+    draftedBatteryCount +=
+        (isOrdered && cause != Cause.CORRECTION ? ORDER_COST_FACTOR : 1L)
+            * state.getBatteryCount(regionIndex);
     Profile level = remainder.addTrim(trimThousandths);
     Capacity[] capacities = new Capacity[Direction.values().length];
     long[] limitWatts = new long[capacities.length];
@@ -356,6 +364,11 @@ public final class Splitter {
       Arrays.setAll(setpointsByColumn, column -> IntColumn.decode(split.columns().get(column)));
     }
     return setpointsByColumn;
+  }
+
+  /** Returns the work of all re-splits so far: the batteries of each draft, weighted by cost. */
+  long getDraftedBatteryCount() {
+    return draftedBatteryCount;
   }
 
   private static int getCapacityIndex(long watts) {

@@ -9,25 +9,18 @@ import com.rubicell.model.battery.Topic;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.MqttConnection;
 import com.rubicell.mqtt.MqttProtocolException;
-import com.rubicell.mqtt.TopicTable;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateSummary;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
-import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
-import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
-import io.netty.handler.codec.mqtt.MqttReasonCodes.UnsubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,9 +29,6 @@ import org.slf4j.LoggerFactory;
 /** The gateway's end of one MQTT connection. */
 final class DeviceConnection extends MqttConnection implements OverloadController.Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceConnection.class);
-  private static final TopicTable TOPICS = new TopicTable(Topic.NAMES);
-  private static final int SUBSCRIBABLE_TOPICS =
-      TOPICS.matchFilter("+/+/command") | TOPICS.matchFilter("+/+/reply");
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int TIME_INTERVAL_MILLIS = 60_000;
 
@@ -72,6 +62,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   final InputLimiter limiter = new InputLimiter();
 
   private final Gateway gateway;
+  private final Subscriptions subscriptions = new Subscriptions();
 
   /** Dropped at CONNECT, to save memory. */
   private @Nullable X509Certificate certificate;
@@ -81,8 +72,6 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   private @Nullable Device device;
   private CommandWriter commands = new CommandWriter(PayloadFormat.BINARY);
 
-  private Set<String> topicFilters = Set.of();
-  private int subscribedTopics;
   private int maxCommandBytes;
   private boolean hasOutput;
   private boolean isSuspended;
@@ -96,7 +85,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
 
   DeviceConnection(
       Gateway gateway, ByteStream stream, int id, Optional<X509Certificate> certificate) {
-    super(stream, TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
+    super(stream, Subscriptions.TOPICS, ProtocolLimits.MAX_PACKET_BYTES);
     this.gateway = gateway;
     this.id = id;
     this.certificate = certificate.orElse(null);
@@ -219,12 +208,12 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   }
 
   boolean receivesReplies() {
-    return getReplyConnection().findSubscribedFormat(Topic.Kind.REPLY) != null;
+    return getReplyConnection().subscriptions.findFormat(Topic.Kind.REPLY) != null;
   }
 
   void sendReply(Consumer<CommandWriter> recordWriter) {
     DeviceConnection target = getReplyConnection();
-    PayloadFormat format = target.findSubscribedFormat(Topic.Kind.REPLY);
+    PayloadFormat format = target.subscriptions.findFormat(Topic.Kind.REPLY);
     if (format != null) {
       var reply = new CommandWriter(format);
       recordWriter.accept(reply);
@@ -378,8 +367,11 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
     Device connected = getDevice();
     checkInputRate();
     switch (message.fixedHeader().messageType()) {
-      case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) message, connected);
-      case UNSUBSCRIBE -> handleUnsubscribe((MqttUnsubscribeMessage) message, connected);
+      case SUBSCRIBE ->
+          updateSubscriber(subscriptions.addFilters((MqttSubscribeMessage) message), connected);
+      case UNSUBSCRIBE ->
+          updateSubscriber(
+              subscriptions.removeFilters((MqttUnsubscribeMessage) message), connected);
       case PINGREQ -> sendPacket(MqttMessage.PINGRESP);
       case DISCONNECT -> closeConnection();
       default ->
@@ -460,52 +452,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
             parsed.clientId().isEmpty() ? Optional.of(getClientId()) : Optional.empty()));
   }
 
-  private void handleSubscribe(MqttSubscribeMessage message, Device connected) {
-    var subscriptions = message.payload().topicSubscriptions();
-    requireFilters(subscriptions);
-    int[] reasonCodes = new int[subscriptions.size()];
-    Set<String> filters = new HashSet<>(topicFilters);
-    for (int index = 0; index < reasonCodes.length; index++) {
-      int topics = TOPICS.matchFilter(subscriptions.get(index).topicFilter()) & SUBSCRIBABLE_TOPICS;
-      if (topics != 0) {
-        // The few valid filters are shared between all connections.
-        filters.add(subscriptions.get(index).topicFilter().intern());
-      }
-      reasonCodes[index] =
-          Byte.toUnsignedInt(
-              (topics == 0 ? SubAck.NOT_AUTHORIZED : SubAck.GRANTED_QOS_0).byteValue());
-    }
-    sendPacket(
-        ServerPackets.createSubscriptionResult(message.variableHeader().messageId(), reasonCodes));
-    updateSubscriber(connected, filters);
-  }
-
-  private void handleUnsubscribe(MqttUnsubscribeMessage message, Device connected) {
-    requireFilters(message.payload().topics());
-    var result = MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
-    Set<String> filters = new HashSet<>(topicFilters);
-    for (String filter : message.payload().topics()) {
-      result.addReasonCode(
-          (filters.remove(filter) ? UnsubAck.SUCCESS : UnsubAck.NO_SUBSCRIPTION_EXISTED)
-              .byteValue());
-    }
-    sendPacket(result.build());
-    updateSubscriber(connected, filters);
-  }
-
-  private static void requireFilters(List<?> filters) {
-    if (filters.isEmpty()) {
-      throw new MqttProtocolException(
-          Disconnect.PROTOCOL_ERROR, "the packet must have at least one topic filter");
-    }
-  }
-
-  private void updateSubscriber(Device connected, Set<String> filters) {
-    topicFilters = Set.copyOf(filters);
-    subscribedTopics =
-        filters.stream().mapToInt(TOPICS::matchFilter).reduce(0, (left, right) -> left | right)
-            & SUBSCRIBABLE_TOPICS;
-    PayloadFormat format = findSubscribedFormat(Topic.Kind.COMMAND);
+  private void updateSubscriber(MqttMessage answer, Device connected) {
+    sendPacket(answer);
+    PayloadFormat format = subscriptions.findFormat(Topic.Kind.COMMAND);
     if (format == null) {
       commands.clear();
       connected.removeSubscriber(this);
@@ -514,17 +463,6 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
       connected.setSubscriber(this);
       sendTime();
     }
-  }
-
-  /** A client that subscribes to both formats, as with {@code #}, gets JSON. */
-  private @Nullable PayloadFormat findSubscribedFormat(Topic.Kind kind) {
-    PayloadFormat subscribed = null;
-    for (PayloadFormat format : PayloadFormat.values()) {
-      if ((subscribedTopics & (1 << Topic.computeIndex(format, kind))) != 0) {
-        subscribed = format;
-      }
-    }
-    return subscribed;
   }
 
   private boolean isSubscriber() {
@@ -566,7 +504,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
 
   private DeviceConnection getReplyConnection() {
     DeviceConnection subscriber = getDevice().findSubscriber();
-    return subscriber == null || findSubscribedFormat(Topic.Kind.REPLY) != null ? this : subscriber;
+    return subscriber == null || subscriptions.findFormat(Topic.Kind.REPLY) != null
+        ? this
+        : subscriber;
   }
 
   private void sendPacket(MqttMessage message) {

@@ -51,6 +51,12 @@ runs each, the collector took 1.8 and 1.8 s instead of 6.3 and 5.5 s, beside 20 
 
 The benchmark hid all of this by allowing 512 attempts for each simulator thread. It now paces only a battery's first connection.
 
+With 2,000,000 connections on separate machines, one core for each gateway and 6,000 instructions a minute, fan-outs never end. The gate then allowed handshakes a quarter of the time, and
+the median gateway left 16% of its core idle while a lost site's batteries waited. Handshakes now wait only for a burst of instructions or a lag of 50 ms. Credit keeps the old gate.
+
+In that run a gateway with late grants asked all 167 others for room, and so opened links to them. That took 6% of its node thread when it had none to spare, and some ran out of file descriptors. It now asks a fixed
+sample of eight, and scales their offers.
+
 ## Reconnection behind hubs
 
 The p99 after a site's loss was 26 to 30 s. With 36,000 batteries behind 360 hubs it is 4.8 s, so the tail needs load. A log of every failure with 540,000 batteries on 16 busy CPUs, whose p99 was 24 s,

@@ -7,6 +7,8 @@ import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,14 +23,20 @@ import org.slf4j.LoggerFactory;
  * Moves a gateway's clients to other gateways when it cannot serve them and those can.
  *
  * <p>A gateway cannot tell its own fault from one of the whole cluster, in which disconnecting
- * would only add a reconnect storm. So it asks its peers, and only a healthy one answers. One that
- * reaches no peer advises its clients to try another gateway, and they stay if that refuses them.
+ * would only add a reconnect storm. So it asks a few peers, and only a healthy one answers. One
+ * that reaches no peer advises its clients to try another gateway, and they stay if that refuses
+ * them.
  */
 public final class ConnectionShedder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionShedder.class);
   private static final int TICK_MILLIS = 20;
   private static final int PROBE_INTERVAL_MILLIS = 200;
   private static final int OFFER_LIFETIME_MILLIS = 5 * PROBE_INTERVAL_MILLIS;
+
+  /**
+   * Each peer needs a link. With a third of all gateways lost, one sample in 6,500 has no other.
+   */
+  private static final int MAX_SAMPLE_SIZE = 8;
 
   /** Longer than it takes a leader that is slow or cut off to hand over. */
   private static final int FAILURE_MILLIS = 2000;
@@ -60,6 +68,7 @@ public final class ConnectionShedder {
   private final long originNanos;
   private final OutageDetector outages;
   private final Map<NodeId, ReceivedOffer> offerByPeer = new TreeMap<>();
+  private double peersPerSample;
   private long tickMillis;
   private long grantMillis;
   private long probeMillis;
@@ -145,8 +154,7 @@ public final class ConnectionShedder {
     }
     if (hasFailed && nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
       probeMillis = nowMillis;
-      gatewaySource.get().stream()
-          .filter(peer -> !peer.equals(environment.getNodeId()))
+      samplePeers()
           .forEach(
               peer ->
                   environment.send(
@@ -171,11 +179,27 @@ public final class ConnectionShedder {
     }
   }
 
-  private long countOfferedConnections() {
+  /** Returns the same peers each time, and other ones on each gateway. */
+  private List<NodeId> samplePeers() {
+    int ownIndex = environment.getNodeId().index();
+    List<NodeId> peers =
+        gatewaySource.get().stream().filter(peer -> peer.index() != ownIndex).toList();
+    peersPerSample = Math.max(1, (double) peers.size() / MAX_SAMPLE_SIZE);
+    return peers.stream()
+        .sorted(
+            Comparator.comparingInt(
+                peer -> HashCommon.murmurHash3((ownIndex << 16) + peer.index())))
+        .limit(MAX_SAMPLE_SIZE)
+        .toList();
+  }
+
+  /** Estimates the room of all healthy peers from that of the sample. */
+  private double countOfferedConnections() {
     offerByPeer
         .values()
         .removeIf(offer -> tickMillis - offer.receiveMillis() > OFFER_LIFETIME_MILLIS);
-    return offerByPeer.values().stream().mapToLong(ReceivedOffer::connectionCount).sum();
+    return peersPerSample
+        * offerByPeer.values().stream().mapToLong(ReceivedOffer::connectionCount).sum();
   }
 
   private long getNowMillis() {

@@ -36,15 +36,16 @@ public final class Gateway {
   private static final int TICKS_PER_SWEEP = 250;
 
   /** Confirmations arrive for about this long after the last setpoint. */
-  private static final int RECOVERY_HOLD_MILLIS = 100;
+  private static final int CREDIT_HOLD_MILLIS = 100;
 
+  private static final int CREDIT_LAG_MILLIS = 10;
+  private static final int HANDSHAKE_LAG_MILLIS = 50;
   private static final int MIN_BURST_ENTRIES_PER_TICK = 5;
 
   final GatewayCounters counters = new GatewayCounters();
 
   final AtomicInteger connectionCount = new AtomicInteger();
 
-  final RecoveryGate recoveryGate = new RecoveryGate(RECOVERY_HOLD_MILLIS);
   final Revocations revocations;
 
   final DeviceRegistry devices;
@@ -63,6 +64,11 @@ public final class Gateway {
   private final RevocationFollower revocationFollower;
   private final LeaderTracker leaderTracker;
   private final OverloadController overload = new OverloadController();
+  private final RecoveryGate creditGate = new RecoveryGate(CREDIT_HOLD_MILLIS, CREDIT_LAG_MILLIS);
+
+  /** Stays open during fan-outs, which may never end: a battery that waits is not dispatched. */
+  private final RecoveryGate handshakeGate = new RecoveryGate(TICK_MILLIS, HANDSHAKE_LAG_MILLIS);
+
   private final long originNanos;
   private final Int2ObjectOpenHashMap<DeviceConnection> connectionsById =
       new Int2ObjectOpenHashMap<>();
@@ -183,9 +189,9 @@ public final class Gateway {
     return delivery.isReady() && revocationFollower.hasLoaded();
   }
 
-  /** Returns whether a handshake or an upload of backlog may start now. Thread-safe. */
-  boolean canStartRecovery() {
-    return recoveryGate.isOpen() && !isSaturated();
+  /** Returns whether a handshake may start now. Thread-safe. */
+  boolean canStartHandshake() {
+    return handshakeGate.isOpen() && !isSaturated();
   }
 
   long getWallClockMillis() {
@@ -234,9 +240,13 @@ public final class Gateway {
         sweepQueue.addLast(connection);
       }
     }
-    recoveryGate.updateState(classifyActivity(), tickMillis);
+    RecoveryGate.Activity activity = classifyActivity();
+    creditGate.updateState(activity, tickMillis);
+    handshakeGate.updateState(
+        activity == RecoveryGate.Activity.BURST ? activity : RecoveryGate.Activity.IDLE,
+        tickMillis);
     overload.handleTick(ByteStream.getQueueLagMillis(), ByteStream.getVisitCount(), tickMillis);
-    if (canStartRecovery()) {
+    if (creditGate.isOpen() && !isSaturated()) {
       credits.grantCredit(uploader, tickMillis);
     }
     writes.flushDeferred(tickMillis, delivery.getGrantAgeMillis());

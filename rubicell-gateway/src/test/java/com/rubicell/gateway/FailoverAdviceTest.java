@@ -1,14 +1,21 @@
 package com.rubicell.gateway;
 
 import static com.rubicell.model.battery.StatusExtension.FAILOVER_FEATURE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.gateway.ConnectionShedder.ConnectionOffer;
+import com.rubicell.gateway.ConnectionShedder.ConnectionOfferRequest;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.Revocations;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FailoverAdviceTest {
@@ -41,6 +48,38 @@ class FailoverAdviceTest {
 
     fixture.simulation.runFor(Duration.ofSeconds(1));
     assertTrue(starting.acceptsConnections());
+  }
+
+  @Test
+  void asksOnlyEightOfManyPeersAndScalesTheirOffers() {
+    List<NodeId> peers =
+        IntStream.range(2, 42).mapToObj(index -> NodeId.of(NodeRole.GATEWAY, index)).toList();
+    Set<NodeId> askedPeers = new HashSet<>();
+    for (NodeId peer : peers) {
+      Environment environment = fixture.simulation.startNode(peer);
+      environment.registerHandler(
+          ConnectionOfferRequest.class,
+          Set.of(NodeRole.GATEWAY),
+          (source, _) -> {
+            askedPeers.add(peer);
+            environment.send(source, new ConnectionOffer(1));
+          });
+    }
+    Gateway second = fixture.startSecondGateway();
+    IntStream.range(0, 30).forEach(_ -> second.countNewConnection());
+    var secondShedder =
+        new ConnectionShedder(
+            fixture.getEnvironment(GatewayFixture.SECOND_GATEWAY),
+            fixture.settings,
+            second,
+            () -> peers,
+            100);
+
+    fixture.pauseNodes(fixture.settings.getDispatchReplicas());
+    fixture.simulation.runFor(Duration.ofSeconds(4));
+
+    assertEquals(8, askedPeers.size());
+    assertTrue(secondShedder.isShedding());
   }
 
   private ConnectionShedder createShedder(Environment environment, Gateway gateway) {

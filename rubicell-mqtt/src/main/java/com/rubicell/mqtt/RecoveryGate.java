@@ -8,14 +8,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves handshakes and backlog credit into the gaps between fan-outs.
+ * Moves handshakes or backlog credit into the times when an event loop is not busy.
  *
  * <p>A low thread priority does not do this: the collector, the compiler, the node thread and
  * metering also work for each returning battery. See {@code journal/reconnect-storm.md}.
  */
 public final class RecoveryGate {
-  private static final int MAX_INPUT_LAG_MILLIS = 10;
-
   static final int MAX_CLOSED_MILLIS = 1000;
 
   /** Under continuous load, the gate is therefore open for a quarter of the time. */
@@ -38,6 +36,7 @@ public final class RecoveryGate {
   }
 
   private final int holdMillis;
+  private final int maxLagMillis;
   private volatile CountDownLatch opening = new CountDownLatch(0);
   private long budgetMillis = MAX_CLOSED_MILLIS;
   private long busyUntilMillis;
@@ -45,13 +44,14 @@ public final class RecoveryGate {
   private long updateMillis;
 
   /** Creates a gate that stays closed for {@code holdMillis} after its event loop was last busy. */
-  public RecoveryGate(int holdMillis) {
+  public RecoveryGate(int holdMillis, int maxLagMillis) {
+    this.maxLagMillis = maxLagMillis;
     this.holdMillis = holdMillis;
   }
 
   /**
    * Call it at short intervals on the event loop that the gate protects. That loop is also busy
-   * while it is behind with its input.
+   * while its input has waited for {@code maxLagMillis}.
    */
   public void updateState(Activity activity, long nowMillis) {
     long elapsedMillis = nowMillis - updateMillis;
@@ -61,7 +61,7 @@ public final class RecoveryGate {
             budgetMillis + (isOpen() ? CLOSED_MILLIS_PER_OPEN_MILLI : -1) * elapsedMillis,
             -BURST_RESERVE_MILLIS,
             MAX_CLOSED_MILLIS);
-    if (activity != Activity.IDLE || ByteStream.getInputLagMillis() >= MAX_INPUT_LAG_MILLIS) {
+    if (activity != Activity.IDLE || ByteStream.getInputLagMillis() >= maxLagMillis) {
       busyUntilMillis = nowMillis + holdMillis;
     }
     if (activity == Activity.BURST) {

@@ -11,7 +11,7 @@ class RecoveryGateTest {
   private static final int TICK_MILLIS = 20;
   private static final int HOLD_MILLIS = 100;
 
-  private final RecoveryGate gate = new RecoveryGate(HOLD_MILLIS);
+  private final RecoveryGate gate = new RecoveryGate(HOLD_MILLIS, /* maxLagMillis= */ 10);
   private long nowMillis;
 
   @Test

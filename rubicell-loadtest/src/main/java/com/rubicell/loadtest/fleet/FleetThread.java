@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 /** What the batteries of one event loop share. Only that thread uses the mutable fields. */
 final class FleetThread {
   private static final int GATE_TICK_MILLIS = 5;
+  private static final int GATE_LAG_MILLIS = 50;
   private static final int GATE_HOLD_MILLIS = 20;
 
   final EventLoop eventLoop;
@@ -22,7 +23,7 @@ final class FleetThread {
   final FieldConditions conditions;
 
   /** A real battery's handshake takes no CPU time from other batteries, or from the servers. */
-  final RecoveryGate handshakeGate = new RecoveryGate(GATE_HOLD_MILLIS);
+  final RecoveryGate handshakeGate = new RecoveryGate(GATE_HOLD_MILLIS, GATE_LAG_MILLIS);
 
   int connectedBatteryCount;
   long unacknowledgedReadingCount;

@@ -366,7 +366,7 @@ class StatementPublicationTest {
     String energy =
         TestCluster.runCommand(cluster, "energy", "--from", period, "--to", period, "--battery=old")
             .requireSuccess();
-    assertEquals(List.of("old,south,1,2,250,250,0,0"), energy.lines().skip(1).toList());
+    assertEquals(List.of("old,south,1,2,250,250,0"), energy.lines().skip(1).toList());
     assertReadingsAddUpToEnergy("old", period - 1, period);
     fixture.verifyBundles(fixture.exportBundles("--period", period)).requireSuccess();
     fixture.waitForStatus(

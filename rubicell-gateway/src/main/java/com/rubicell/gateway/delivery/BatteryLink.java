@@ -21,7 +21,8 @@ public final class BatteryLink {
   /** A link is slow after this many consecutive long round trips that span this time. */
   private static final int SLOW_SAMPLE_COUNT = 3;
 
-  private static final int SLOW_DURATION_MILLIS = 3000;
+  private static final int SLOW_DURATION_MILLIS =
+      SLOW_SAMPLE_COUNT * SessionTiming.STATUS_INTERVAL_MILLIS;
 
   /**
    * The longest window of each link class above the marginal one, in thousandths of the delivery

@@ -7,9 +7,6 @@ package com.rubicell.gateway.delivery;
  * journal/burst-hold.md.
  */
 final class BurstHold {
-  /** No setpoint is held for longer. */
-  static final int MAX_HOLD_MILLIS = 200;
-
   /** The estimate of the instruction rate loses 1/16 in each millisecond. */
   private static final int DECAY_MILLIS = 16;
 
@@ -42,6 +39,11 @@ final class BurstHold {
 
   BurstHold(int windowMillis) {
     this.windowMillis = windowMillis;
+  }
+
+  /** Returns the longest hold. It is less than the wait at the barrier that it can prevent. */
+  int getMaxHoldMillis() {
+    return windowMillis * 4 / 5;
   }
 
   void recordInstructions(int instructionCount, long nowMillis) {

@@ -140,10 +140,13 @@ public final class FanOutQueue {
     }
   }
 
-  /** Holds the classes below {@code linkClass}, unless the region has waited as long as it may. */
-  void setMinLinkClass(int linkClass, long nowMillis) {
+  /**
+   * Holds the classes below {@code linkClass}, if the region began to wait after {@code
+   * earliestMillis}.
+   */
+  void setMinLinkClass(int linkClass, long earliestMillis) {
     int previousClass = minLinkClass;
-    minLinkClass = nowMillis - waitingSinceMillis < BurstHold.MAX_HOLD_MILLIS ? linkClass : 0;
+    minLinkClass = waitingSinceMillis > earliestMillis ? linkClass : 0;
     nextLongRow = minLinkClass < previousClass ? 0 : nextLongRow;
   }
 

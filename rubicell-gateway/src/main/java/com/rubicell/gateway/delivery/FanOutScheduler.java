@@ -244,7 +244,8 @@ final class FanOutScheduler {
 
   private void updateHold(GatewayRegion region, long nowMillis) {
     boolean isStop = Objects.requireNonNull(region.findCurrentBatch()).isStop;
-    region.queue.setMinLinkClass(isStop ? 0 : minLinkClass, nowMillis);
+    region.queue.setMinLinkClass(
+        isStop ? 0 : minLinkClass, nowMillis - burstHold.getMaxHoldMillis());
   }
 
   /** Returns whether the row now waits for the end of a burst. */

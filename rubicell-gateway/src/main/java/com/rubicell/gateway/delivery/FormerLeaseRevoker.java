@@ -8,6 +8,9 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stops the setpoints of a battery that has moved or retired, which no later entry replaces. */
 final class FormerLeaseRevoker {
+  private record Expiry(int batteryIndex, long timeMillis) {}
+
   private final Environment environment;
   private final ClusterSettings settings;
   private final GatewayClock clock;
@@ -24,8 +29,10 @@ final class FormerLeaseRevoker {
   private final Supplier<List<NodeId>> gatewaySource;
   private final IntFunction<@Nullable BatterySession> sessionByBattery;
 
-  /** Those of this gateway's sessions, and what others have sent as {@link RetiringLeases}. */
-  private final EndedSessionLeases formerLeases;
+  /** The leases of ended sessions, and those that others have sent as {@link RetiringLeases}. */
+  private final Int2ObjectMap<List<BatteryLease>> leasesByBattery = new Int2ObjectOpenHashMap<>();
+
+  private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
 
   FormerLeaseRevoker(
       Environment environment,
@@ -40,7 +47,6 @@ final class FormerLeaseRevoker {
     this.sink = sink;
     this.gatewaySource = gatewaySource;
     this.sessionByBattery = sessionByBattery;
-    formerLeases = new EndedSessionLeases(settings.holdTimeoutSeconds() * 1000L);
     environment.registerHandler(
         RetiringLeases.class,
         Set.of(NodeRole.GATEWAY),
@@ -49,12 +55,16 @@ final class FormerLeaseRevoker {
 
   void recordDeparture(BatterySession session) {
     if (session.state.mayBeRunning()) {
-      formerLeases.addLease(session.describeLease(), clock.getNowMillis());
+      addLease(session.describeLease());
     }
   }
 
   void removeExpiredLeases() {
-    formerLeases.removeExpiredLeases(clock.getNowMillis());
+    while (!expiries.isEmpty() && expiries.getFirst().timeMillis() < clock.getNowMillis()) {
+      int batteryIndex = expiries.removeFirst().batteryIndex();
+      listLeases(batteryIndex).removeFirst();
+      leasesByBattery.remove(batteryIndex, List.of());
+    }
   }
 
   /** Stops the setpoint that the battery follows or is about to, at the next flush. */
@@ -65,8 +75,7 @@ final class FormerLeaseRevoker {
       session.state.recordRevocationOfAll();
       revokeLease(lease, session, /* isUrgent= */ true);
       // The session may not have sent the setpoint that the battery follows.
-      formerLeases
-          .listLeases(batteryIndex)
+      listLeases(batteryIndex)
           .forEach(earlier -> revokeLease(earlier, session, /* isUrgent= */ true));
     }
   }
@@ -74,7 +83,7 @@ final class FormerLeaseRevoker {
   /** Stops a battery that was moved or retired while this gateway could not reach it. */
   void endLeaseOfFormerOffset(BatterySession session) {
     BatteryEnrolment enrolment = session.getEnrolment();
-    for (BatteryLease lease : formerLeases.listLeases(enrolment.batteryIndex())) {
+    for (BatteryLease lease : listLeases(enrolment.batteryIndex())) {
       if (enrolment.isRetired() || lease.regionIndex() != enrolment.regionIndex()) {
         revokeLease(lease, session, /* isUrgent= */ false);
       }
@@ -88,7 +97,7 @@ final class FormerLeaseRevoker {
     List<BatteryLease> leases = new ArrayList<>();
     for (BatteryEnrolment enrolment : enrolments) {
       if (enrolment.retirementSecond() <= leaseEndSecond) {
-        leases.addAll(formerLeases.listLeases(enrolment.batteryIndex()));
+        leases.addAll(listLeases(enrolment.batteryIndex()));
         BatterySession session = sessionByBattery.apply(enrolment.batteryIndex());
         if (session != null && session.state.mayBeRunning()) {
           leases.add(session.describeLease());
@@ -103,11 +112,25 @@ final class FormerLeaseRevoker {
   }
 
   private void addPeerLease(BatteryLease lease) {
-    formerLeases.addLease(lease, clock.getNowMillis());
+    addLease(lease);
     BatterySession session = sessionByBattery.apply(lease.batteryIndex());
     if (session != null && session.getEnrolment().isRetired()) {
       revokeLease(lease, session, /* isUrgent= */ false);
     }
+  }
+
+  /**
+   * Keeps the battery's earlier leases too, because it may have received none of these setpoints.
+   */
+  private void addLease(BatteryLease lease) {
+    leasesByBattery.computeIfAbsent(lease.batteryIndex(), _ -> new ArrayList<>(1)).add(lease);
+    expiries.addLast(
+        new Expiry(
+            lease.batteryIndex(), clock.getNowMillis() + settings.holdTimeoutSeconds() * 1000L));
+  }
+
+  private List<BatteryLease> listLeases(int batteryIndex) {
+    return leasesByBattery.getOrDefault(batteryIndex, List.of());
   }
 
   private void revokeLease(BatteryLease lease, BatterySession recipient, boolean isUrgent) {

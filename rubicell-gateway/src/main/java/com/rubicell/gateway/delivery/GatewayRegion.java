@@ -65,10 +65,7 @@ final class GatewayRegion {
   }
 
   void removeSession(BatterySession session, long nowMillis) {
-    if (totals.examinedRows.get(session.row)) {
-      // The sums cannot drop one battery, so the other sessions are examined again.
-      totals = new RegionTotals();
-    }
+    totals = totals.removeSession(session.row);
     table.removeSession(session.row, nowMillis);
     rosterRows.clear(session.row);
     hasRosterChanged = true;

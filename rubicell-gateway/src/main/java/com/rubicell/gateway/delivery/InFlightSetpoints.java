@@ -84,13 +84,13 @@ final class InFlightSetpoints {
     session.monitor.recordCommand(
         batch.isHeld(row) ? setpoint.interpolateWatts(elapsedMillis) : ResponseMonitor.RELEASED,
         nowMillis);
-    session.region.totals.endMonitorChange(session);
     session.state.recordSetpoint(
         batch,
         applyByUptimeMillis,
         deadlineMillis,
         nowMillis,
         clock.getJournalTimeMillis(nowMillis));
+    session.region.totals.endMonitorChange(session);
     limiter.recordSent(nowMillis);
     sentCount++;
     return sink.sendSetpoint(session, setpoint);

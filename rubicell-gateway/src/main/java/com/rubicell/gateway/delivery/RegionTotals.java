@@ -27,6 +27,9 @@ final class RegionTotals {
   /** The sessions that are included, or that were examined and found offline. */
   final BitSet examinedRows = new BitSet();
 
+  /** Whether the remaining sessions are being examined, which must not start again. */
+  boolean isCompleting;
+
   private final BitSet limitedRows = new BitSet();
   private final BitSet steadyRows = new BitSet();
   private final List<RecentBatteries.Battery> recentBatteries = new ArrayList<>();
@@ -53,13 +56,10 @@ final class RegionTotals {
       session.region.table.powerLimits[session.row] = sessionLimits;
     }
     int outputWatts = 0;
-    if (!hasReading) {
-      outputWatts =
-          session.state.hasAppliedLastSent()
-              ? session.state.sent.computeWatts(journalTimeMillis)
-              : 0;
-    } else if (session.readingInstructionIndex != 0) {
-      outputWatts = session.hasKnownCommand() ? session.monitor.outputWatts : session.meteredWatts;
+    if (hasReading) {
+      outputWatts = getInstructedWatts(session);
+    } else if (session.state.hasAppliedLastSent()) {
+      outputWatts = session.state.sent.computeWatts(journalTimeMillis);
     }
     deliveredWatts += outputWatts;
     boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
@@ -72,7 +72,7 @@ final class RegionTotals {
     }
     if (hasReading && session.hasKnownCommand()) {
       monitoredRows.set(session.row);
-      endMonitorChange(session);
+      outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
     } else {
       outputs.addUnmeteredBattery(session.state.hasAppliedLastSent() || !session.hasKnownCommand());
     }
@@ -83,15 +83,36 @@ final class RegionTotals {
    * sums must describe one moment, or a rotation could count only one of its two batteries as held.
    */
   void beginMonitorChange(BatterySession session) {
-    if (monitoredRows.get(session.row)) {
-      outdatedOutputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
-    }
+    addMonitoredSession(session, outdatedOutputs, -1);
   }
 
   void endMonitorChange(BatterySession session) {
+    addMonitoredSession(session, outputs, 1);
+  }
+
+  /** Returns the totals to continue with once the row's session has ended. */
+  RegionTotals removeSession(int row) {
+    monitoredRows.clear(row);
+    // Not every sum can drop one battery, so the other sessions are examined again.
+    return examinedRows.get(row) && !isCompleting ? new RegionTotals() : this;
+  }
+
+  private void addMonitoredSession(BatterySession session, OutputTotals target, long sign) {
     if (monitoredRows.get(session.row)) {
-      outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
+      target.addBattery(session.monitor, session.readingInstructionIndex != 0);
+      // The leader may subtract the values that recentBatteries has for any other.
+      if (steadyRows.get(session.row)) {
+        meteredWatts += sign * session.meteredWatts;
+        deliveredWatts += sign * getInstructedWatts(session);
+      }
     }
+  }
+
+  private static int getInstructedWatts(BatterySession session) {
+    if (session.readingInstructionIndex == 0) {
+      return 0;
+    }
+    return session.hasKnownCommand() ? session.monitor.outputWatts : session.meteredWatts;
   }
 
   private RegionOutput getOutput() {

@@ -39,6 +39,7 @@ final class SessionExaminer {
    */
   int examineRemainingSessions(GatewayRegion region, int maxCount) {
     long nowMillis = clock.getNowMillis();
+    region.totals.isCompleting = true;
     var rows = (BitSet) region.table.attachedRows.clone();
     rows.andNot(region.totals.examinedRows);
     int count = 0;

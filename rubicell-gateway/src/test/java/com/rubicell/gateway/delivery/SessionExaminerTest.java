@@ -1,0 +1,90 @@
+package com.rubicell.gateway.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.testkit.Simulation;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SessionExaminerTest {
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings("test", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60);
+
+  private final GatewayRegion region = new GatewayRegion(0, new BitSet());
+  private final SessionExaminer examiner =
+      new SessionExaminer(
+          new GatewayClock(new Simulation(1).startNode(NodeId.of(NodeRole.GATEWAY, 0)), SETTINGS),
+          SETTINGS.deliveryWindowMillis());
+
+  @Test
+  void totalsHaveEachBatterysLatestReadingOnce() {
+    BatterySession first = attachBattery(0);
+    BatterySession second = attachBattery(1);
+    reportPower(first, 10, 1000);
+    reportPower(second, 10, 300);
+    reportPower(first, 11, 2000);
+
+    assertEquals(0, examiner.examineRemainingSessions(region, 10));
+    assertEquals(2300, region.totals.meteredWatts);
+    assertEquals(2, region.totals.reportingBatteryCount);
+  }
+
+  @Test
+  void totalsLeaveOutABatteryThatDetachedAfterItsReading() {
+    BatterySession first = attachBattery(0);
+    reportPower(first, 10, 1000);
+    reportPower(attachBattery(1), 10, 300);
+    region.removeSession(first, 0);
+
+    assertEquals(1, examiner.examineRemainingSessions(region, 10));
+    assertEquals(300, region.totals.meteredWatts);
+  }
+
+  @Test
+  void totalsCompleteAlthoughABatteryReconnectsBetweenAllSlices() {
+    BatterySession first = attachBattery(0);
+    attachBattery(1);
+    attachBattery(2);
+    for (int slice = 0; slice < 3; slice++) {
+      assertEquals(1, examiner.examineRemainingSessions(region, 1));
+      region.removeSession(first, 0);
+      first = attachBattery(0);
+    }
+    assertEquals(0, examiner.examineRemainingSessions(region, 1));
+  }
+
+  /** Returns a session that has been online for long enough to be no other gateway's. */
+  private BatterySession attachBattery(int offset) {
+    var enrolment =
+        new BatteryEnrolment(
+            offset,
+            0,
+            offset,
+            0,
+            5000,
+            5000,
+            16_000,
+            0,
+            0,
+            BatteryEnrolment.NOT_RETIRED,
+            false,
+            "",
+            List.of());
+    var session = new BatterySession(enrolment, offset, region, null);
+    region.addSession(session);
+    session.recordStatus(8000, StatusExtension.NONE, 0);
+    session.onlineMillis = -60_000;
+    return session;
+  }
+
+  private void reportPower(BatterySession session, long second, int watts) {
+    session.recordReading(second, watts, 0, 0);
+    examiner.examineIfDue(session, 0);
+  }
+}

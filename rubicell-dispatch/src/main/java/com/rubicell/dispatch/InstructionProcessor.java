@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.message.BarrierWait;
 import com.rubicell.dispatch.market.MarketLeader;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
@@ -10,6 +11,7 @@ import com.rubicell.dispatch.request.DispatchEvent.InstructionRefused;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.dispatch.schedule.PassedRequests;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
@@ -25,6 +27,8 @@ import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -55,7 +59,11 @@ public final class InstructionProcessor {
     static final Cost ZERO = new Cost(0, 0);
   }
 
+  /** When a submission arrived, and when its decision started and ended. */
+  private record DecisionTimes(long arrivalNanos, long startNanos, long endNanos) {}
+
   private final LeaderLog log;
+  private final SlowInstructionLog slowLog;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final AppendedDecisions appended;
@@ -73,7 +81,9 @@ public final class InstructionProcessor {
       MarketLeader market,
       DeliveryCoordinator delivery,
       SealCoordinator seals,
-      Splitter splitter) {
+      Splitter splitter,
+      SlowInstructionLog slowLog) {
+    this.slowLog = slowLog;
     this.log = log;
     this.state = state;
     this.delivery = delivery;
@@ -112,11 +122,10 @@ public final class InstructionProcessor {
    * Decides a submission unless its id is decided, and answers it. {@code passedIds} are the
    * undecided requests that precede a stop, and must not run after it.
    */
-  Cost processSubmission(
-      Submit submission,
-      Set<String> passedIds,
-      long timeMillis,
-      Consumer<DispatchReply> responder) {
+  Cost processSubmission(QueuedSubmission item, Set<String> passedIds, long timeMillis) {
+    long startNanos = log.getMonotonicNanos();
+    Submit submission = item.getSubmission();
+    Consumer<DispatchReply> responder = item.getResponder();
     OperatorRequest request = submission.instruction();
     String instructionId = request.instructionId();
     Digest requestDigest = request.computeDigest();
@@ -142,6 +151,7 @@ public final class InstructionProcessor {
               .orElse(state.getFleet().getBatteryCount() / 4L);
       cost = new Cost(setpointCount, decision.countProjectionSteps());
     }
+    var times = new DecisionTimes(item.getArrivalNanos(), startNanos, log.getMonotonicNanos());
     log.awaitApplied(
         index,
         () ->
@@ -149,6 +159,7 @@ public final class InstructionProcessor {
                 instructionId,
                 findVersion1Digest(request).orElse(requestDigest),
                 MAX_RESULT_POLL_COUNT,
+                times,
                 responder));
     return cost;
   }
@@ -236,6 +247,7 @@ public final class InstructionProcessor {
       String instructionId,
       Digest requestDigest,
       int remainingPollCount,
+      DecisionTimes times,
       Consumer<DispatchReply> responder) {
     EventStatus status = state.getEvents().findDecision(instructionId).orElseThrow();
     Decision decision = (Decision) status.event();
@@ -255,7 +267,8 @@ public final class InstructionProcessor {
     if (remainingPollCount > 0 && state.getUnsent().isUndecided(status, log.getTimeMillis())) {
       log.schedule(
           RESULT_POLL_NANOS,
-          () -> sendOutcome(instructionId, requestDigest, remainingPollCount - 1, responder));
+          () ->
+              sendOutcome(instructionId, requestDigest, remainingPollCount - 1, times, responder));
       return;
     }
     switch (decision) {
@@ -264,13 +277,15 @@ public final class InstructionProcessor {
               new DispatchReply.Refused(
                   refused.reason(), status.index(), refused.availableWatts(), refused.detail()));
       case InstructionAccepted accepted ->
-          sendAcknowledgement(status, accepted, requestDigest, accepted.getSpan(), responder);
+          sendAcknowledgement(
+              status, accepted, requestDigest, accepted.getSpan(), times, responder);
       case DispatchEvent.CancellationAccepted accepted ->
           sendAcknowledgement(
               status,
               accepted,
               requestDigest,
               new Span(status.timeMillis(), status.timeMillis()),
+              times,
               responder);
     }
   }
@@ -280,22 +295,44 @@ public final class InstructionProcessor {
       DispatchEvent.Acceptance acceptance,
       Digest requestDigest,
       Span span,
+      DecisionTimes times,
       Consumer<DispatchReply> responder) {
     boolean isUnsent = state.getUnsent().isUnsent(status.index());
+    long appliedNanos = log.getMonotonicNanos();
     delivery.awaitBarrier(
         status.index(),
         acceptance.getBarrierRegions(status.timeMillis()),
-        waitMicros ->
-            responder.accept(
-                new DispatchReply.Accepted(
-                    status.index(),
-                    acceptance.entryHash(),
-                    requestDigest,
-                    span.startMillis(),
-                    span.endMillis(),
-                    waitMicros,
-                    isUnsent,
-                    acceptance.change(),
-                    state.createIdTable(acceptance.change().streamInstructionIndexes()))));
+        wait -> {
+          var timing =
+              new InstructionTiming(
+                  (times.startNanos() - times.arrivalNanos()) / 1000,
+                  (times.endNanos() - times.startNanos()) / 1000,
+                  (appliedNanos - times.endNanos()) / 1000,
+                  (log.getMonotonicNanos() - appliedNanos) / 1000,
+                  wait.holder().map(this::describeHolder));
+          slowLog.recordAcknowledgement(
+              ((Decision) acceptance).instructionId(), status.index(), timing);
+          responder.accept(
+              new DispatchReply.Accepted(
+                  status.index(),
+                  acceptance.entryHash(),
+                  requestDigest,
+                  span.startMillis(),
+                  span.endMillis(),
+                  wait.micros(),
+                  isUnsent,
+                  acceptance.change(),
+                  state.createIdTable(acceptance.change().streamInstructionIndexes())));
+        });
+  }
+
+  private InstructionTiming.BarrierHolder describeHolder(BarrierWait.Holder holder) {
+    return new InstructionTiming.BarrierHolder(
+        NodeId.of(NodeRole.GATEWAY, holder.gatewayIndex()).toString(),
+        holder
+            .setpoint()
+            .map(older -> state.getFleet().getRegion(older.regionIndex()).getRegionId())
+            .orElse(""),
+        holder.setpoint().map(BarrierWait.OlderSetpoint::linkClass).orElse(0));
   }
 }

@@ -43,6 +43,10 @@ public final class LeaderLog {
     return journal.getNextEntryTimeMillis();
   }
 
+  long getMonotonicNanos() {
+    return environment.getMonotonicNanos();
+  }
+
   /** See {@link ReplicatedJournal#listAlternativeTimesMillis}. */
   long[] listAlternativeTimesMillis() {
     return journal.listAlternativeTimesMillis();

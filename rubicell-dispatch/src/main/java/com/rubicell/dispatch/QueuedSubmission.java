@@ -10,11 +10,16 @@ final class QueuedSubmission {
   private final Submit submission;
   private final BooleanSupplier precondition;
   private final Consumer<DispatchReply> responder;
+  private final long arrivalNanos;
   private boolean isProcessed;
 
   /** If {@code precondition} is false, it has answered the submission. */
   QueuedSubmission(
-      Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
+      Submit submission,
+      BooleanSupplier precondition,
+      Consumer<DispatchReply> responder,
+      long arrivalNanos) {
+    this.arrivalNanos = arrivalNanos;
     this.submission = submission;
     this.precondition = precondition;
     this.responder = responder;
@@ -22,6 +27,10 @@ final class QueuedSubmission {
 
   Submit getSubmission() {
     return submission;
+  }
+
+  long getArrivalNanos() {
+    return arrivalNanos;
   }
 
   String getId() {

@@ -73,9 +73,9 @@ final class SubmissionQueue {
    */
   void addSubmission(
       Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
-    var item = new QueuedSubmission(submission, precondition, responder);
+    var item = new QueuedSubmission(submission, precondition, responder, log.getMonotonicNanos());
     if (processor.hasEntry(item.getId())) {
-      processor.processSubmission(submission, Set.of(), log.getTimeMillis(), responder);
+      processor.processSubmission(item, Set.of(), log.getTimeMillis());
       return;
     }
     Set<String> awaitedIds = submission.collectPredecessorIds();
@@ -141,7 +141,7 @@ final class SubmissionQueue {
     }
     Set<String> passedIds = submission.isStop() ? collectMissingIds(submission) : new TreeSet<>();
     passedId.ifPresent(passedIds::add);
-    Cost cost = processor.processSubmission(submission, passedIds, timeMillis, item.getResponder());
+    Cost cost = processor.processSubmission(item, passedIds, timeMillis);
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
       log.schedule(
           Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,

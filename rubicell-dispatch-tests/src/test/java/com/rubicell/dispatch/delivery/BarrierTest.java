@@ -1,14 +1,18 @@
 package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.delivery.leader.AcknowledgementBarrier;
 import com.rubicell.dispatch.delivery.leader.DeliverySnapshot;
 import com.rubicell.dispatch.delivery.leader.FeedState;
 import com.rubicell.dispatch.delivery.leader.GatewayKey;
+import com.rubicell.dispatch.delivery.message.BarrierWait;
+import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,13 +192,39 @@ final class BarrierTest {
         });
   }
 
+  @Test
+  void namesTheGatewayThatHasNotReported() {
+    cluster.gateways.get(1).environment.pause();
+
+    assertEquals(
+        new BarrierWait.Holder(1, Optional.empty()),
+        cluster.awaitBarrierHolder(cluster.submitInstruction(0, 1000)));
+  }
+
+  @Test
+  void namesTheGatewayRegionAndLinkClassOfAnOlderSetpoint() {
+    int batteryIndex = cluster.regionSize + 1;
+    cluster.batteries.get(batteryIndex).delayMillis = 70;
+    cluster.runForMillis(40_000);
+    int linkClass = RegionAvailability.getLinkClass(cluster.awaitLeader().getAvailability(1)[1]);
+    assertNotEquals(
+        RegionAvailability.getLinkClass(cluster.awaitLeader().getAvailability(1)[0]), linkClass);
+    cluster.submitInstruction(1, 1000);
+    cluster.runForMillis(50);
+
+    assertEquals(
+        new BarrierWait.Holder(
+            batteryIndex % 2, Optional.of(new BarrierWait.OlderSetpoint(1, linkClass))),
+        cluster.awaitBarrierHolder(cluster.submitInstruction(1, 2000)));
+  }
+
   private void assertWaitsOneWindow(Consumer<AcknowledgementBarrier> setup) {
     var barrier =
         new AcknowledgementBarrier(
             cluster.replicas.get(0).environment, DeliveryCluster.SETTINGS, new FeedState());
     List<Long> waitsMicros = new ArrayList<>();
     setup.accept(barrier);
-    barrier.awaitEntry(7, new int[] {0}, waitsMicros::add);
+    barrier.awaitEntry(7, new int[] {0}, wait -> waitsMicros.add(wait.micros()));
 
     cluster.runForMillis(DeliveryCluster.WINDOW_MILLIS);
     assertEquals(List.of(), waitsMicros);

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.message.BarrierWait;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.testkit.Simulation;
@@ -42,7 +43,7 @@ public final class DeliveryCluster {
   final List<TestGateway> gateways = new ArrayList<>();
   final List<TestBattery> batteries = new ArrayList<>();
   private final long[] acknowledgedIndexByRegion = new long[TestReplica.REGION_COUNT];
-  private final Map<Long, Long> waitMicrosByIndex = new TreeMap<>();
+  private final Map<Long, BarrierWait> waitByIndex = new TreeMap<>();
   private final Map<Long, BitSet> startedBatteriesByIndex = new TreeMap<>();
   private long moveIndex = Long.MAX_VALUE;
 
@@ -83,8 +84,13 @@ public final class DeliveryCluster {
 
   /** Returns the milliseconds that the first replica to acknowledge waited at the barrier. */
   long awaitAcknowledgement(long index) {
-    simulation.runUntil(() -> waitMicrosByIndex.containsKey(index), Duration.ofSeconds(1));
-    return waitMicrosByIndex.get(index) / 1000;
+    simulation.runUntil(() -> waitByIndex.containsKey(index), Duration.ofSeconds(1));
+    return waitByIndex.get(index).micros() / 1000;
+  }
+
+  BarrierWait.Holder awaitBarrierHolder(long index) {
+    awaitAcknowledgement(index);
+    return waitByIndex.get(index).holder().orElseThrow();
   }
 
   /** Returns the journaled state without its link class. */
@@ -114,10 +120,10 @@ public final class DeliveryCluster {
     simulation.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
   }
 
-  void recordAcknowledgement(int regionIndex, long index, long waitMicros) {
+  void recordAcknowledgement(int regionIndex, long index, BarrierWait wait) {
     acknowledgedIndexByRegion[regionIndex] =
         Math.max(acknowledgedIndexByRegion[regionIndex], index);
-    waitMicrosByIndex.putIfAbsent(index, waitMicros);
+    waitByIndex.putIfAbsent(index, wait);
   }
 
   int countStartedBatteries(long instructionIndex) {

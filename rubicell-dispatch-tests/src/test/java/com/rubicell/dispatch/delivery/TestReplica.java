@@ -169,7 +169,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
           coordinator.awaitBarrier(
               index,
               new int[] {regionIndex},
-              waitMicros -> cluster.recordAcknowledgement(regionIndex, index, waitMicros));
+              wait -> cluster.recordAcknowledgement(regionIndex, index, wait));
         }
       }
       case WideResplit(int offsetCount) ->

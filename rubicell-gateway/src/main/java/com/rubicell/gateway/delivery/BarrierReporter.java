@@ -8,6 +8,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class BarrierReporter {
   private final GatewayClock clock;
   private final LeaderTracker leaderTracker;
   private final List<GatewayRegion> regions;
+  private final ByteArrayOutputStream linkClasses = new ByteArrayOutputStream();
   private BarrierReport report;
   private long appliedIndex;
   private long announcementTerm;
@@ -45,7 +47,7 @@ final class BarrierReporter {
     this.clock = clock;
     this.leaderTracker = leaderTracker;
     this.regions = regions;
-    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of());
+    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of(), new byte[0]);
   }
 
   BarrierReport getReport() {
@@ -145,6 +147,7 @@ final class BarrierReporter {
     boolean isHeld = nowMillis < heldUntilMillis;
     long nextCheckMillis = isHeld ? heldUntilMillis : Long.MAX_VALUE;
     List<DeliveryKey> oldestInFlight = new ArrayList<>();
+    linkClasses.reset();
     for (int index = regionIndexes.nextSetBit(0);
         index >= 0;
         index = regionIndexes.nextSetBit(index + 1)) {
@@ -153,10 +156,12 @@ final class BarrierReporter {
       if (batch != null) {
         oldestInFlight.add(batch.key);
         nextCheckMillis = Math.min(nextCheckMillis, batch.findLatestDeadlineMillis(nowMillis));
+        linkClasses.write(batch.getLatestLinkClass());
       } else if (region.pause.maySendSuperseded()) {
         oldestInFlight.add(
             new DeliveryKey(
                 region.regionIndex, Math.max(appliedIndex, region.pause.getPausedUntilIndex())));
+        linkClasses.write(0);
       } else if (!region.pause.hasAnnouncement()) {
         regionIndexes.clear(index);
       }
@@ -176,7 +181,8 @@ final class BarrierReporter {
               reportedIndex,
               announcementTerm,
               announcementIndex,
-              oldestInFlight);
+              oldestInFlight,
+              linkClasses.toByteArray());
     }
     if (isUrgent) {
       leaderTracker

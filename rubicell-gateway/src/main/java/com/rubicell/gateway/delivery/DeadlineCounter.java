@@ -4,6 +4,10 @@ package com.rubicell.gateway.delivery;
 final class DeadlineCounter {
   private final long[] deadlinesMillis;
   private final int[] counts;
+
+  /** Of the setpoint that was added last. It only explains a slow acknowledgement. */
+  private final byte[] linkClasses;
+
   private long latestMillis;
 
   /**
@@ -13,6 +17,7 @@ final class DeadlineCounter {
     int slotCount = 2 * Integer.highestOneBit(windowMillis);
     deadlinesMillis = new long[slotCount];
     counts = new int[slotCount];
+    linkClasses = new byte[slotCount];
   }
 
   void addDeadline(long deadlineMillis) {
@@ -23,6 +28,15 @@ final class DeadlineCounter {
     }
     counts[slot]++;
     latestMillis = Math.max(latestMillis, deadlineMillis);
+  }
+
+  void setLinkClass(long deadlineMillis, int linkClass) {
+    linkClasses[getSlot(deadlineMillis)] = (byte) linkClass;
+  }
+
+  /** Returns the link class of the deadline that {@link #findLatestMillis} has returned last. */
+  byte getLatestLinkClass() {
+    return linkClasses[getSlot(latestMillis)];
   }
 
   void removeDeadline(long deadlineMillis) {

@@ -91,6 +91,7 @@ final class InFlightSetpoints {
         nowMillis,
         clock.getJournalTimeMillis(nowMillis));
     session.region.totals.endMonitorChange(session);
+    batch.recordLinkClass(deadlineMillis, session.link.getLinkClass());
     limiter.recordSent(nowMillis);
     sentCount++;
     return sink.sendSetpoint(session, setpoint);

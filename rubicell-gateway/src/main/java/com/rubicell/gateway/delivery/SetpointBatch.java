@@ -154,6 +154,15 @@ final class SetpointBatch {
     deadlines.addDeadline(deadlineMillis);
   }
 
+  void recordLinkClass(long deadlineMillis, int linkClass) {
+    deadlines.setLinkClass(deadlineMillis, linkClass);
+  }
+
+  /** Returns the link class of the setpoint that {@link #findLatestDeadlineMillis} has found. */
+  byte getLatestLinkClass() {
+    return deadlines.getLatestLinkClass();
+  }
+
   void recordConfirmed(int offset, long deadlineMillis, boolean isApplied) {
     attemptCount--;
     deadlines.removeDeadline(deadlineMillis);

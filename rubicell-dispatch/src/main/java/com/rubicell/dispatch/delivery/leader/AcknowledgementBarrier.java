@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.BarrierWait;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.ClusterSettings;
@@ -15,9 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class AcknowledgementBarrier {
   private record CommitTime(long index, long knownNanos) {}
 
   private static final class Gateway {
+    private final int gatewayIndex;
     private boolean isRegistered;
     private long expiryNanos;
     private @Nullable BarrierReport report;
@@ -45,19 +48,29 @@ public final class AcknowledgementBarrier {
 
     /** The waiters that this gateway had not cleared. No other's report can release them. */
     private List<Waiter> blockedWaiters = new ArrayList<>();
+
+    private Gateway(GatewayKey key) {
+      gatewayIndex = key.gatewayIndex();
+    }
   }
 
   private static final class Waiter {
     private final long entryIndex;
     private final BitSet regions;
     private final long startNanos;
-    private final LongConsumer onPassed;
+    private final Consumer<BarrierWait> onPassed;
     private @Nullable Cancellable timeout;
 
     /** A check starts here in {@link #gateways}, at the one that blocked the previous check. */
     private int gatewayIndex;
 
-    private Waiter(long entryIndex, BitSet regions, long startNanos, LongConsumer onPassed) {
+    /** The gateway that blocked the last failed check, and its report then. */
+    private @Nullable Gateway holder;
+
+    private @Nullable BarrierReport holderReport;
+
+    private Waiter(
+        long entryIndex, BitSet regions, long startNanos, Consumer<BarrierWait> onPassed) {
       this.entryIndex = entryIndex;
       this.regions = regions;
       this.startNanos = startNanos;
@@ -109,7 +122,7 @@ public final class AcknowledgementBarrier {
   }
 
   public void registerGateway(GatewayKey key) {
-    gatewayByKey.computeIfAbsent(key, _ -> new Gateway()).isRegistered = true;
+    gatewayByKey.computeIfAbsent(key, Gateway::new).isRegistered = true;
     updateGatewayLists();
     recordGrantRequest(key);
   }
@@ -191,7 +204,7 @@ public final class AcknowledgementBarrier {
    * is committed. They include up to one grant lifetime before this call, which an instruction that
    * is resent after a failover has spent at the previous leader's barrier.
    */
-  public void awaitEntry(long entryIndex, int[] regionIndexes, LongConsumer onPassed) {
+  public void awaitEntry(long entryIndex, int[] regionIndexes, Consumer<BarrierWait> onPassed) {
     long nowNanos = environment.getMonotonicNanos();
     BitSet regions = new BitSet();
     Arrays.stream(regionIndexes).forEach(regions::set);
@@ -199,7 +212,8 @@ public final class AcknowledgementBarrier {
     long elapsedNanos = Math.clamp(grantExpiryNanos - remainingNanos, 0, grantExpiryNanos);
     Waiter waiter = new Waiter(entryIndex, regions, nowNanos - elapsedNanos, onPassed);
     if (remainingNanos <= 0 || isCleared(waiter)) {
-      onPassed.accept(TimeUnit.NANOSECONDS.toMicros(elapsedNanos));
+      onPassed.accept(
+          new BarrierWait(TimeUnit.NANOSECONDS.toMicros(elapsedNanos), Optional.empty()));
       return;
     }
     waiters.add(waiter);
@@ -231,6 +245,8 @@ public final class AcknowledgementBarrier {
         continue;
       }
       gateway.blockedWaiters.add(waiter);
+      waiter.holder = gateway;
+      waiter.holderReport = gateway.report;
       if (isLeader) {
         scheduleCheck(gateway.lastGrantExpiryNanos, nowNanos);
       }
@@ -286,8 +302,17 @@ public final class AcknowledgementBarrier {
   private void releaseWaiter(Waiter waiter) {
     if (waiter.timeout != null && waiters.remove(waiter)) {
       waiter.timeout.cancel();
+      long waitNanos = environment.getMonotonicNanos() - waiter.startNanos;
       waiter.onPassed.accept(
-          TimeUnit.NANOSECONDS.toMicros(environment.getMonotonicNanos() - waiter.startNanos));
+          new BarrierWait(TimeUnit.NANOSECONDS.toMicros(waitNanos), describeHolder(waiter)));
     }
+  }
+
+  private Optional<BarrierWait.Holder> describeHolder(Waiter waiter) {
+    Optional<BarrierWait.OlderSetpoint> setpoint =
+        Optional.ofNullable(waiter.holderReport)
+            .flatMap(report -> report.findOlderSetpoint(waiter.entryIndex, waiter.regions, state));
+    return Optional.ofNullable(waiter.holder)
+        .map(gateway -> new BarrierWait.Holder(gateway.gatewayIndex, setpoint));
   }
 }

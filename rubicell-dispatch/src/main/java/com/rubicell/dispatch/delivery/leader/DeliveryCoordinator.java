@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.consensus.ReplicatedJournal;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.BarrierWait;
 import com.rubicell.dispatch.delivery.message.BatteryLookupRequest;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
@@ -21,7 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -163,9 +164,9 @@ public final class DeliveryCoordinator {
 
   /**
    * Calls {@code onPassed}, possibly before returning, once no setpoint older than the applied
-   * entry {@code entryIndex} can start in the regions. Its argument is the wait in microseconds.
+   * entry {@code entryIndex} can start in the regions.
    */
-  public void awaitBarrier(long entryIndex, int[] regionIndexes, LongConsumer onPassed) {
+  public void awaitBarrier(long entryIndex, int[] regionIndexes, Consumer<BarrierWait> onPassed) {
     scheduleUpdates();
     barrier.awaitEntry(entryIndex, regionIndexes, onPassed);
   }

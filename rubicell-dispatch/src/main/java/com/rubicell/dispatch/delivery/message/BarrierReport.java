@@ -3,8 +3,10 @@ package com.rubicell.dispatch.delivery.message;
 import com.rubicell.dispatch.delivery.leader.FeedState;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A gateway's statement that no superseded setpoint that it sent can still start, other than the
@@ -17,6 +19,7 @@ import java.util.List;
  *     to this index, should they commit
  * @param oldestInFlight for each region that has one, the oldest superseded entry with a setpoint
  *     that is neither confirmed nor past its deadline, or that the gateway may still send
+ * @param linkClasses for each of those, the {@link BarrierWait.OlderSetpoint#linkClass}
  */
 @MessageId(250)
 public record BarrierReport(
@@ -25,12 +28,29 @@ public record BarrierReport(
     long appliedIndex,
     long announcementTerm,
     long announcementIndex,
-    List<DeliveryKey> oldestInFlight)
+    List<DeliveryKey> oldestInFlight,
+    @Since(6) byte[] linkClasses)
     implements Message {
   /**
    * Returns whether this gateway allows the acknowledgement of an entry that {@code state} holds.
    */
   public boolean clearsEntry(long entryIndex, BitSet regions, FeedState state) {
+    return coversEntry(entryIndex, state) && findOlderRow(entryIndex, regions) < 0;
+  }
+
+  /** Returns why the report does not clear the entry, unless that is because it predates it. */
+  public Optional<BarrierWait.OlderSetpoint> findOlderSetpoint(
+      long entryIndex, BitSet regions, FeedState state) {
+    int row = findOlderRow(entryIndex, regions);
+    return row < 0 || !coversEntry(entryIndex, state)
+        ? Optional.empty()
+        : Optional.of(
+            new BarrierWait.OlderSetpoint(
+                oldestInFlight.get(row).regionIndex(),
+                row < linkClasses.length ? linkClasses[row] : 0));
+  }
+
+  private boolean coversEntry(long entryIndex, FeedState state) {
     // Another term may have other entries at the same indexes. An announcement is by region, so it
     // does not
     // cover a battery that has moved without the gateway's knowledge.
@@ -38,14 +58,16 @@ public record BarrierReport(
         announcementIndex >= entryIndex
             && announcementTerm == state.getAppliedTerm()
             && appliedIndex >= state.getFleetChangeIndex();
-    if (appliedIndex < entryIndex && !isAnnounced) {
-      return false;
-    }
-    for (DeliveryKey key : oldestInFlight) {
+    return appliedIndex >= entryIndex || isAnnounced;
+  }
+
+  private int findOlderRow(long entryIndex, BitSet regions) {
+    for (int row = 0; row < oldestInFlight.size(); row++) {
+      DeliveryKey key = oldestInFlight.get(row);
       if (key.setpointIndex() < entryIndex && regions.get(key.regionIndex())) {
-        return false;
+        return row;
       }
     }
-    return true;
+    return -1;
   }
 }

@@ -55,7 +55,7 @@ final class DeliveryMeasurement {
     /** The number of targets that the battery has reached at least once. */
     int reachedCount;
 
-    /** Null while the battery delivers 0 W. */
+    /** Null while the battery is released. */
     @Nullable SetpointColumn followedColumn;
 
     long lastChangeNanos;
@@ -68,11 +68,11 @@ final class DeliveryMeasurement {
     }
 
     boolean needsSetpoint(SetpointColumn column) {
-      boolean hasPower = column.nonZero().get(offset);
+      boolean isHeld = column.holdsBattery(offset);
       if (followedColumn == null) {
-        return hasPower;
+        return isHeld;
       }
-      return !hasPower
+      return !isHeld
           || column.instructionIndex() != followedColumn.instructionIndex()
           || column.lastSegmentWatts()[offset] != followedColumn.lastSegmentWatts()[offset];
     }
@@ -191,7 +191,7 @@ final class DeliveryMeasurement {
       if (index >= 0) {
         endWaits(battery, index + 1, timeNanos);
         SetpointColumn column = battery.targets.get(index).column();
-        if (column.nonZero().get(battery.offset)) {
+        if (column.holdsBattery(battery.offset)) {
           battery.followedColumn = column;
           battery.lastChangeNanos = timeNanos;
         } else {
@@ -224,13 +224,15 @@ final class DeliveryMeasurement {
       }
     }
 
-    /** A stop also serves the newer entries that ask for 0 W and were submitted before it. */
+    /**
+     * A stop also serves the newer entries that release the battery and were submitted before it.
+     */
     private void stopBattery(BatteryProgress battery, long timeNanos) {
       int endIndex = battery.pendingIndex;
       for (; endIndex < battery.targets.size(); endIndex++) {
         Target target = battery.targets.get(endIndex);
         InstructionRecord record = target.measuredRecord();
-        if (target.column().nonZero().get(battery.offset)
+        if (target.column().holdsBattery(battery.offset)
             || (record == null ? target.dueNanos() : record.scheduledNanos()) > timeNanos) {
           break;
         }

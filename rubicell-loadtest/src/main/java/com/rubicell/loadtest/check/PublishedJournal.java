@@ -45,6 +45,11 @@ public record PublishedJournal(
       BitSet applied,
       BitSet notApplied,
       BitSet held) {
+    /** Returns whether the battery must follow its setpoint. Otherwise it is released. */
+    boolean holdsBattery(int offset) {
+      return nonZero.get(offset) || held.get(offset);
+    }
+
     boolean hasPower() {
       return !nonZero.isEmpty();
     }

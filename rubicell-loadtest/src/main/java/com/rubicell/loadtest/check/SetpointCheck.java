@@ -165,7 +165,7 @@ final class SetpointCheck {
             "started entry " + entryIndex + " after entry " + lastAppliedIndexes[row]);
       }
       recordIdle(row, timeNanos);
-      activeColumns[row] = isHeld(state, offset) ? state : null;
+      activeColumns[row] = state.column.holdsBattery(offset) ? state : null;
       lastAppliedIndexes[row] = entryIndex;
       if (!state.applied[offset]) {
         state.applied[offset] = true;
@@ -184,7 +184,7 @@ final class SetpointCheck {
       if (state == null
           || offset >= state.applied.length
           || activeColumns[row] == null
-          || !isHeld(state, offset)
+          || !state.column.holdsBattery(offset)
           || entryIndex <= lastAppliedIndexes[row]
           || powerWatts != previousWatts
           || powerWatts != state.column.initialWatts()[offset]
@@ -241,10 +241,6 @@ final class SetpointCheck {
                 + " ms after its "
                 + state.span);
       }
-    }
-
-    private static boolean isHeld(ColumnState state, int offset) {
-      return state.column.nonZero().get(offset) || state.column.held().get(offset);
     }
 
     private void addViolation(Kind kind, int row, String description) {

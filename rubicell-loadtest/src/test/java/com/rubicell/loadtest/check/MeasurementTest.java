@@ -60,6 +60,16 @@ final class MeasurementTest {
   }
 
   @Test
+  void timesAHoldAtZeroWattsAndItsRelease() throws IOException {
+    long index = addInstruction(0, 0);
+    columns.getLast().held().set(0);
+    applyEntry(20, index);
+    applyEntry(1_400, addInstruction(1_000, 0));
+
+    assertWaits(400, 350);
+  }
+
+  @Test
   void timesAStop() throws IOException {
     applyEntry(20, addInstruction(0, 500));
     applyEntry(1_400, addInstruction(1_000, 0));

@@ -158,7 +158,9 @@ final class MeasurementTest {
     JsonNode report = measureTracking(199);
 
     assertEquals(18_000, report.at("/response_ms/max").asDouble(), 1);
-    assertEquals("{\"windows\":0,\"changes\":2}", report.path("tracking_samples").toString());
+    assertEquals(
+        "{\"windows\":0,\"large_region_windows\":0,\"changes\":2}",
+        report.path("tracking_samples").toString());
   }
 
   @Test
@@ -176,7 +178,9 @@ final class MeasurementTest {
     JsonNode report = measureTracking(200);
 
     assertEquals(1, report.at("/tracking_error_percent/max").asDouble());
-    assertEquals("{\"windows\":3,\"changes\":0}", report.path("tracking_samples").toString());
+    assertEquals(
+        "{\"windows\":3,\"large_region_windows\":0,\"changes\":0}",
+        report.path("tracking_samples").toString());
   }
 
   @Test

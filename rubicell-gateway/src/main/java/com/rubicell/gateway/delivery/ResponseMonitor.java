@@ -398,9 +398,10 @@ final class ResponseMonitor {
   /** Replaces the range once the response to the commands before the next one has ended. */
   private void narrowRange(long previousErrorWatts) {
     long elapsedSeconds = lastSecond - rangeSecond;
-    // Until then, the output of an unknown home is only assumed.
+    // A home's power is only assumed until then, and may have changed while its battery was held.
+    boolean mayServeHome = !isHeld && (commandWatts != 0 || !hasHomePower());
     int waitSeconds =
-        isHeld || hasHomePower() || isResponseMeasured ? responseSeconds : USUAL_RESPONSE_SECONDS;
+        mayServeHome && !isResponseMeasured ? USUAL_RESPONSE_SECONDS : responseSeconds;
     if (elapsedSeconds >= 0 && elapsedSeconds < waitSeconds) {
       return;
     }

@@ -73,6 +73,15 @@ class ResponseMonitorTest {
     assertTrue(monitor.maxCommandWatts >= 5_000);
   }
 
+  /** A setpoint that equals the home power shows no response time. */
+  @Test
+  void findsWithinTheUsualResponseTimeThatAHomeHasChanged() {
+    recordReadings(5, 2_450, ResponseMonitor.RELEASED);
+    recordReadings(60, 2_500, 2_500);
+    recordReadings(15, 500, ResponseMonitor.RELEASED);
+    assertEquals(500, monitor.homeWatts);
+  }
+
   private void recordReadings(int readingCount, int joules, int commandWatts) {
     for (int i = 0; i < readingCount; i++) {
       second++;

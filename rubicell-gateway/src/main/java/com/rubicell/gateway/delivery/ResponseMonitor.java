@@ -460,7 +460,7 @@ final class ResponseMonitor {
     if (!isFailing) {
       failedSeconds = 0;
       failedJoules = 0;
-      hasEarlierFailure &= magnitude < MIN_WATTS;
+      hasEarlierFailure &= !isHeld;
       ignoresCommands &= magnitude < MIN_WATTS;
       return;
     }

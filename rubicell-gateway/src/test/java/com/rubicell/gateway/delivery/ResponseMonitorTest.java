@@ -82,6 +82,14 @@ class ResponseMonitorTest {
     assertEquals(500, monitor.homeWatts);
   }
 
+  @Test
+  void takesABatteryThatReconnectsWhileHeldAtZeroForNoEarlierFailure() {
+    monitor.recordEarlierFailure();
+    recordReadings(5, 0, 0);
+    recordReadings(45, 0, 3_000);
+    assertEquals(PowerLimits.NONE, monitor.getFailedLimits());
+  }
+
   private void recordReadings(int readingCount, int joules, int commandWatts) {
     for (int i = 0; i < readingCount; i++) {
       second++;

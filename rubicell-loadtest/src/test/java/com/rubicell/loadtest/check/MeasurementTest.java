@@ -164,6 +164,24 @@ final class MeasurementTest {
   }
 
   @Test
+  void measuresTheShareOfTimeThatABatteryIsHeld() throws IOException {
+    long index = addInstruction(0, 1_000);
+    applyEntry(10_000, index);
+    writer.recordIdle(0, toMonotonicNanos(30_000));
+    applyEntry(70_000, index);
+
+    assertEquals(50, measureTracking(1).path("held_percent").asDouble(), 1);
+  }
+
+  @Test
+  void measuresTheErrorOfLargeRegions() throws IOException {
+    addInstruction(0, 1_000);
+    addReadings(_ -> 980);
+
+    assertEquals(2, measureTracking(1_000).at("/large_region_error_percent/p99").asDouble());
+  }
+
+  @Test
   void countsTheWholeHoldIfTheOutputNeverMakesTheChange() throws IOException {
     addInstruction(0, 1_000);
     addReadings(_ -> 890);

@@ -55,7 +55,7 @@ class BookingScheduleTest {
 
   /** Each of the smaller tests has regions of its own. */
   private static final List<String> OTHER_REGION_IDS =
-      List.of("energy", "late", "order-a", "order-b", "leaving");
+      List.of("energy", "many", "late", "order-a", "order-b", "leaving");
 
   private static final int BLOCK_COUNT = 48;
 
@@ -179,6 +179,36 @@ class BookingScheduleTest {
             .findAny()
             .orElseThrow();
     assertEquals("urgent", riskEvent.path("caused_by").asText());
+  }
+
+  @Test
+  void reportsRisksOfManyBookingsInTheFeed() throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(Duration.ofHours(2));
+    for (int first = 0; first < 129; first += 43) {
+      submitBatch(
+          IntStream.range(first, first + 43)
+              .mapToObj(
+                  block ->
+                      createConstant("many-" + block, "many", 3_700, 120)
+                          .withStartAt(start.plusSeconds(120L * block)))
+              .toList());
+    }
+    InstructionResult result = requireAccepted(createConstant("deferring", "many", 300, 1800));
+    assertTrue(result.isRiskDeferred());
+    assertEquals(List.of(), result.listBookingsAtRisk());
+    List<JsonNode> events = new ArrayList<>();
+    TestCluster.waitUntil(
+        "the feed reports the last block",
+        () ->
+            events.addAll(
+                fetchValidJson("/v1/events?after=" + result.getIndex())
+                    .path("events")
+                    .valueStream()
+                    .filter(event -> event.path("caused_by").asText().equals("deferring"))
+                    .toList()));
+    assertEquals(1, events.size(), events::toString);
+    assertEquals("at_risk", events.getFirst().path("event").asText());
+    assertEquals("many-128", events.getFirst().path("instruction_id").asText());
   }
 
   @Test

@@ -23,6 +23,7 @@
     <module>rubicell-settler</module>
     <module>rubicell-client</module>
     <module>rubicell-audit</module>
+    <module>rubicell-openadr</module>
     <module>rubicell-gateway</module>
     <module>rubicell-dispatch-tests</module>
     <module>rubicell-api</module>
@@ -139,6 +140,11 @@
       <dependency>
         <groupId>com.rubicell</groupId>
         <artifactId>rubicell-audit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.rubicell</groupId>
+        <artifactId>rubicell-openadr</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -28,6 +28,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
 - [Restrictions](restrictions.md)
+- [The OpenADR client](openadr.md)
 - [Outcomes and fleet imports](outcomes-and-imports.md)
 - [Instructions that an outage leaves unsent](unsent-instructions.md)
 - [The dispatch leader's thread](leader-thread.md)

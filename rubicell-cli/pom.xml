@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-openadr</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-loadtest</artifactId>
     </dependency>
     <dependency>

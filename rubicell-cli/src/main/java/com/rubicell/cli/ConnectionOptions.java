@@ -62,6 +62,10 @@ public final class ConnectionOptions {
         Optional.of(Credentials.load(credentialsDirectory)));
   }
 
+  boolean hasCredentials() {
+    return credentialsDirectory != null;
+  }
+
   boolean usesClusterDirectory() {
     return apiOption == null;
   }

@@ -41,6 +41,7 @@ public final class Main {
           "dispatch",
           "fleet",
           "restriction",
+          "openadr",
           "ruleset",
           "market",
           "reading",

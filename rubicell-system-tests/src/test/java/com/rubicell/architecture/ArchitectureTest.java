@@ -44,6 +44,7 @@ class ArchitectureTest {
           "settler",
           "client",
           "audit",
+          "openadr",
           "gateway",
           "api",
           "node",

@@ -1,0 +1,27 @@
+# The OpenADR client
+
+## The problem
+
+An OpenADR event is a document that is replaced or deleted, and a lower priority resumes. A Rubicell instruction is an immutable command, and never resumes. Two
+instances must bridge these without duplicates, and without undoing a control room's cease.
+
+## The design
+
+**The client stores nothing.** For each target it reads the cluster, then the server, computes the effective schedule, and submits the difference until there is none.
+A webhook only starts that loop early, so lost, repeated and reordered notifications do not matter.
+
+- **Ids carry the state.** An id is a hash of the event, region, interval and power, followed by a counter. The cluster's first outcome for an id stands, so instances race harmlessly. The
+  earlier ids of a hash tell whether that interval was refused, or ended by someone else, which is final, or by the client itself, which allows a resumption.
+- **The cluster is read first.** Whatever another instance has done is then for events no newer than those read next. An instance can still act on events that change after its read; its next round corrects that.
+- **Pages overlap by one event.** With offsets, a deletion hides an event, and its bookings would be cancelled. A changed overlap restarts the list.
+- **A running instruction is displaced, not cancelled,** so batteries do not stop in between. Future ones are cancelled first, which frees their energy.
+
+## Rejected
+
+- **A state file, or a leader among the instances:** either needs its own recovery, and the journal already has every outcome.
+- **The modification time in the id:** any edit would rebook every interval, and undo a cease.
+- **A generated model and an OAuth library:** the client reads about 20 members and makes one form request. The JDK's HTTP client and Jackson's tree do that with no new dependency.
+
+## Not done
+
+MQTT notifications, `BASELINE` reports, relative setpoints, targets over several regions, and TLS on the webhook. CI's server checks required members only, and not the whole contract.

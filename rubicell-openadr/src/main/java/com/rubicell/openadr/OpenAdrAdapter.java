@@ -1,0 +1,131 @@
+package com.rubicell.openadr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.rubicell.client.operator.ApiClient;
+import com.rubicell.client.operator.OperatorClient;
+import com.rubicell.client.operator.RestrictionClient;
+import com.rubicell.client.statement.StatementClient;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running OpenADR client. It stores nothing, so any number of instances may run or be killed. */
+public final class OpenAdrAdapter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenAdrAdapter.class);
+
+  private final AdapterConfiguration configuration;
+  private final VtnClient server;
+  private final String bearerToken;
+  private final Optional<WebhookServer> webhookServer;
+  private final List<Thread> threads = new ArrayList<>();
+
+  /** Starts to follow events. {@code administrator} is used only for targets that are zones. */
+  public OpenAdrAdapter(
+      AdapterConfiguration configuration, ApiClient operator, ApiClient administrator)
+      throws IOException {
+    this.configuration = configuration;
+    // Instances behind one webhook_url share a subscription, so they need the same token.
+    bearerToken = Ids.computeHash("webhook", configuration.readClientSecret());
+    server = new VtnClient(configuration);
+    var operatorClient = new OperatorClient(operator);
+    var measurements = new RegionMeasurements(operatorClient, new StatementClient(operator));
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    List<TargetWorker> workers = new ArrayList<>();
+    for (AdapterConfiguration.Target target : configuration.targets()) {
+      Reconciler reconciler =
+          target.isZone()
+              ? new ZoneReconciler(
+                  new RestrictionClient(administrator), target.id(), configuration.getIdPrefix())
+              : new RegionReconciler(configuration, operatorClient, target.id());
+      workers.add(
+          new TargetWorker(
+              configuration,
+              target,
+              server,
+              reconciler,
+              new Reporter(server, measurements, configuration.clientName(), target)));
+      workers.getLast().registerMetrics(registry);
+    }
+    webhookServer =
+        configuration.listenAddress().isEmpty()
+            ? Optional.empty()
+            : Optional.of(
+                new WebhookServer(
+                    configuration.listenAddress().get(),
+                    bearerToken,
+                    event -> workers.forEach(worker -> worker.handleNotification(event)),
+                    registry::scrape));
+    operatorClient.connect();
+    LOG.info("following {} targets at {}", workers.size(), configuration.serverUrl());
+    workers.forEach(worker -> threads.add(Thread.startVirtualThread(worker::followEvents)));
+    configuration
+        .webhookUrl()
+        .ifPresent(url -> threads.add(Thread.startVirtualThread(() -> maintainSubscription(url))));
+  }
+
+  /** Blocks until this adapter is closed. */
+  public void awaitTermination() throws InterruptedException {
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+    webhookServer.ifPresent(WebhookServer::close);
+    server.close();
+  }
+
+  /** Writes the subscription at the start, and again whenever the server has lost it. */
+  private void maintainSubscription(URI url) {
+    ObjectNode subscription =
+        VtnClient.MAPPER.createObjectNode().put("clientName", configuration.clientName());
+    configuration
+        .targets()
+        .forEach(target -> subscription.withArrayProperty("targets").add(target.name()));
+    ObjectNode operation =
+        subscription
+            .putArray("objectOperations")
+            .addObject()
+            .put("callbackUrl", url.toString())
+            .put("bearerToken", bearerToken);
+    operation.putArray("objects").add("EVENT");
+    operation.putArray("operations").add("CREATE").add("UPDATE").add("DELETE");
+    boolean isWritten = false;
+    try {
+      while (true) {
+        try {
+          Optional<JsonNode> existing =
+              server
+                  .listObjects("/subscriptions", Map.of("clientName", configuration.clientName()))
+                  .stream()
+                  .filter(json -> json.findValuesAsText("callbackUrl").contains(url.toString()))
+                  .findFirst();
+          if (existing.isEmpty()) {
+            server.send("POST", "/subscriptions", subscription);
+            LOG.info("subscribed {}", url);
+          } else if (!isWritten) {
+            server.send(
+                "PUT", VtnClient.getObjectPath("/subscriptions", existing.get()), subscription);
+          }
+          isWritten = true;
+        } catch (IOException | IllegalArgumentException e) {
+          LOG.warn(
+              "cannot subscribe {}, so events arrive by polling only: {}", url, e.getMessage());
+        }
+        Thread.sleep(configuration.pollInterval());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

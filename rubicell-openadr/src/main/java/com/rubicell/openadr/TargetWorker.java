@@ -1,0 +1,140 @@
+package com.rubicell.openadr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows one target's events, at each notification and each poll interval. */
+final class TargetWorker {
+  private static final Logger LOG = LoggerFactory.getLogger(TargetWorker.class);
+
+  private final AdapterConfiguration configuration;
+  private final AdapterConfiguration.Target target;
+  private final VtnClient server;
+  private final Reconciler reconciler;
+  private final Reporter reporter;
+  private final Semaphore notifications = new Semaphore(0);
+  private volatile Set<String> eventIds = Set.of();
+  private volatile long lastSuccessNanos = System.nanoTime();
+  private volatile int refusalCount;
+  private List<Event> events = List.of();
+  private List<Refusal> invalidEvents = List.of();
+
+  TargetWorker(
+      AdapterConfiguration configuration,
+      AdapterConfiguration.Target target,
+      VtnClient server,
+      Reconciler reconciler,
+      Reporter reporter) {
+    this.configuration = configuration;
+    this.target = target;
+    this.server = server;
+    this.reconciler = reconciler;
+    this.reporter = reporter;
+  }
+
+  void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("rubicell.openadr.refusals", () -> refusalCount)
+        .description("Events or intervals that are not followed.")
+        .tag("target", target.name())
+        .register(registry);
+    Gauge.builder(
+            "rubicell.openadr.sync.age.seconds", () -> (System.nanoTime() - lastSuccessNanos) / 1e9)
+        .description("Time since events and reports were last handled without an error.")
+        .tag("target", target.name())
+        .register(registry);
+  }
+
+  /** Starts a poll if {@code event} has or had this target. Its content is not trusted. */
+  void handleNotification(JsonNode event) {
+    if (eventIds.contains(event.path("id").asText()) || hasTarget(event)) {
+      notifications.release();
+    }
+  }
+
+  /** Runs until the thread is interrupted. */
+  void followEvents() {
+    try {
+      while (true) {
+        Duration delay = configuration.pollInterval();
+        try {
+          synchronizeTarget();
+        } catch (IOException | RuntimeException e) {
+          if (Thread.currentThread().isInterrupted()) {
+            return;
+          }
+          LOG.warn(
+              "target {}: {}",
+              target.name(),
+              e instanceof IOException ? e.getMessage() : e.toString());
+          // The first retries are fast, and then the delay grows with the outage.
+          long outageMillis = (System.nanoTime() - lastSuccessNanos) / 1_000_000 - delay.toMillis();
+          delay = Duration.ofMillis(Math.clamp(outageMillis, 500, delay.toMillis()));
+        }
+        var _ = notifications.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
+        notifications.drainPermits();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void synchronizeTarget() throws IOException, InterruptedException {
+    List<Refusal> refusals = new ArrayList<>(reconciler.reconcile(this::fetchEvents));
+    refusals.addAll(invalidEvents);
+    refusalCount = refusals.size();
+    reporter.retainEvents(eventIds);
+    for (Refusal refusal : refusals) {
+      reporter.sendRefusal(refusal);
+    }
+    for (Event event : events) {
+      reporter.sendDueReports(event, Instant.now());
+    }
+    lastSuccessNanos = System.nanoTime();
+  }
+
+  private List<Event> fetchEvents() throws IOException, InterruptedException {
+    List<String> payloadTypes =
+        target.isZone() ? List.of(Event.EXPORT_LIMIT, Event.IMPORT_LIMIT) : List.of(Event.SETPOINT);
+    List<Event> parsedEvents = new ArrayList<>();
+    List<Refusal> refusals = new ArrayList<>();
+    Set<String> ids = new HashSet<>();
+    for (JsonNode json : server.listObjects("/events", Map.of("targets", target.name()))) {
+      String id = json.path("id").asText();
+      if (hasTarget(json)
+          && configuration.pricesByProgramId().containsKey(json.path("programID").asText())
+          && ids.add(id)) {
+        try {
+          parsedEvents.add(Event.parse(json, payloadTypes, Instant.now()));
+        } catch (IllegalArgumentException e) {
+          refusals.add(
+              new Refusal(id, Optional.empty(), "invalid", String.valueOf(e.getMessage())));
+        }
+      }
+    }
+    eventIds = ids;
+    events = parsedEvents;
+    invalidEvents = refusals;
+    return parsedEvents;
+  }
+
+  private boolean hasTarget(JsonNode event) {
+    return event
+        .path("targets")
+        .valueStream()
+        .anyMatch(name -> name.asText().equals(target.name()));
+  }
+}

@@ -1,0 +1,209 @@
+package com.rubicell.openadr;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP access to an OpenADR server with OAuth client credentials. Thread-safe. */
+final class VtnClient implements AutoCloseable {
+  static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private static final int PAGE_SIZE = 50;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final long MAX_RETRY_DELAY_SECONDS = 300;
+
+  private final AdapterConfiguration configuration;
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+  private final Semaphore requestPermits = new Semaphore(16, true);
+  private volatile long resumeNanos = System.nanoTime();
+  private String token = "";
+  private long tokenExpiryNanos = System.nanoTime();
+
+  VtnClient(AdapterConfiguration configuration) {
+    this.configuration = configuration;
+  }
+
+  /**
+   * Returns all objects of a collection. Pages overlap by one object, which reveals a concurrent
+   * change of the offsets. That could hide an event, whose bookings would then be cancelled.
+   */
+  List<JsonNode> listObjects(String path, Map<String, String> filters)
+      throws IOException, InterruptedException {
+    String query = path + "?" + encodeForm(filters) + "&limit=" + PAGE_SIZE + "&skip=";
+    List<JsonNode> objects = new ArrayList<>();
+    for (int restartCount = 0; restartCount < MAX_ATTEMPT_COUNT; ) {
+      JsonNode page = send("GET", query + Math.max(0, objects.size() - 1), null);
+      if (!page.isArray()) {
+        throw new IOException(
+            "GET " + path + " must return an array, but returned " + page.getNodeType());
+      }
+      if (!objects.isEmpty() && !objects.removeLast().path("id").equals(page.path(0).path("id"))) {
+        objects.clear();
+        restartCount++;
+        continue;
+      }
+      page.forEach(objects::add);
+      if (page.size() < PAGE_SIZE) {
+        return objects;
+      }
+    }
+    throw new IOException(
+        "the pages of GET " + path + " changed during " + MAX_ATTEMPT_COUNT + " attempts");
+  }
+
+  /** Sends a request, and returns the body of its success. Deleting an absent object succeeds. */
+  JsonNode send(String method, String path, @Nullable JsonNode body)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create(configuration.serverUrl() + path))
+            .header("Content-Type", "application/json")
+            .method(
+                method,
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofString(body.toString()));
+    String usedToken = obtainToken("");
+    HttpResponse<String> response =
+        sendWithBackoff(request.setHeader("Authorization", "Bearer " + usedToken));
+    if (response.statusCode() == 401) {
+      response =
+          sendWithBackoff(request.setHeader("Authorization", "Bearer " + obtainToken(usedToken)));
+    }
+    return method.equals("DELETE") && response.statusCode() == 404
+        ? MAPPER.missingNode()
+        : parseSuccess(response);
+  }
+
+  static String getObjectPath(String collectionPath, JsonNode object) {
+    return collectionPath
+        + "/"
+        + URLEncoder.encode(object.path("id").asText(), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+
+  private synchronized String obtainToken(String rejectedToken)
+      throws IOException, InterruptedException {
+    if (token.equals(rejectedToken) || System.nanoTime() - tokenExpiryNanos >= 0) {
+      JsonNode server =
+          parseSuccess(
+              sendWithBackoff(
+                  HttpRequest.newBuilder(URI.create(configuration.serverUrl() + "/auth/server"))));
+      String form =
+          encodeForm(
+              Map.of(
+                  "grant_type",
+                  "client_credentials",
+                  "client_id",
+                  configuration.clientId(),
+                  "client_secret",
+                  configuration.readClientSecret()));
+      JsonNode answer =
+          parseSuccess(
+              sendWithBackoff(
+                  HttpRequest.newBuilder(
+                          AdapterConfiguration.parseUrl(
+                              "tokenURL", server.path("tokenURL").asText()))
+                      .header("Content-Type", "application/x-www-form-urlencoded")
+                      .POST(HttpRequest.BodyPublishers.ofString(form))));
+      token = answer.path("access_token").asText();
+      tokenExpiryNanos =
+          System.nanoTime()
+              + TimeUnit.SECONDS.toNanos(answer.path("expires_in").asInt(3600)) / 10 * 9;
+    }
+    return token;
+  }
+
+  /** A 429 pauses all requests, because the server's limit applies to the client. */
+  private HttpResponse<String> sendWithBackoff(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    requestPermits.acquire();
+    try {
+      for (int attemptCount = 1; ; attemptCount++) {
+        TimeUnit.NANOSECONDS.sleep(resumeNanos - System.nanoTime());
+        HttpResponse<String> response = sendOnce(request.build());
+        if (response.statusCode() != 429 || attemptCount == MAX_ATTEMPT_COUNT) {
+          return response;
+        }
+        long delaySeconds =
+            response
+                .headers()
+                .firstValue("Retry-After")
+                .filter(text -> text.matches("\\d{1,9}"))
+                .map(Long::valueOf)
+                .orElse(1L << attemptCount);
+        resumeNanos =
+            System.nanoTime()
+                + TimeUnit.SECONDS.toNanos(Math.min(delaySeconds, MAX_RETRY_DELAY_SECONDS));
+      }
+    } finally {
+      requestPermits.release();
+    }
+  }
+
+  /** The request's own timeout would not cover the response's body. */
+  private HttpResponse<String> sendOnce(HttpRequest request)
+      throws IOException, InterruptedException {
+    var response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+    try {
+      return response.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(
+          request.method()
+              + " "
+              + request.uri()
+              + " got no answer: "
+              + Objects.requireNonNullElse(e.getCause(), e),
+          e);
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  private static JsonNode parseSuccess(HttpResponse<String> response) throws IOException {
+    if (response.statusCode() / 100 != 2) {
+      String body = response.body().replaceAll("\\s+", " ");
+      throw new IOException(
+          response.request().method()
+              + " "
+              + response.uri()
+              + " returned HTTP "
+              + response.statusCode()
+              + ": "
+              + body.substring(0, Math.min(body.length(), 300)));
+    }
+    return MAPPER.readTree(response.body());
+  }
+
+  private static String encodeForm(Map<String, String> parameters) {
+    return parameters.entrySet().stream()
+        .map(
+            entry ->
+                entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), StandardCharsets.UTF_8))
+        .collect(Collectors.joining("&"));
+  }
+}

@@ -1,0 +1,168 @@
+package com.rubicell.openadr;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EventTest {
+  /** Clocks in London go forward at 01:00 UTC on this day. */
+  private static final Instant NOW = Instant.parse("2027-03-28T00:00:00Z");
+
+  private static final String START = NOW.toString();
+
+  @Test
+  void resumesALowerPriority() throws Exception {
+    assertEquals(
+        List.of("0-30 3000", "30-60 -500", "60-120 3000"),
+        formatSchedule(
+            NOW,
+            parseEvent("low", "", START, "PT2H", "[-3]"),
+            parseEvent("high", "'priority': 7,", "2027-03-28T00:30:00Z", "PT30M", "[0.5]")));
+  }
+
+  @Test
+  void dividesAnIntervalAmongItsValuesInDecimal() throws Exception {
+    assertEquals(
+        List.of("0-15 1005", "15-30 0", "30-60 2000"),
+        formatSchedule(NOW, parseEvent("e", "", START, "PT30M", "[-1.005, 0]", "[-2]")));
+  }
+
+  @Test
+  void keepsDurationsThroughAClockChange() throws Exception {
+    assertEquals(
+        List.of("60-1500 1000"),
+        formatSchedule(NOW, parseEvent("e", "", "2027-03-28T02:00:00+01:00", "P1D", "[-1]")));
+    assertEquals(
+        List.of("0-1440 1000", "1440-1500 1000"),
+        formatSchedule(NOW, parseEvent("e", "", START, "P1DT1H", "[-1]")));
+  }
+
+  @Test
+  void repeatsAndTruncatesIntervals() throws Exception {
+    Event event = parseEvent("e", "'duration': 'PT100M',", START, "PT30M", "[-1]", "[-2]");
+    assertEquals(
+        List.of("60-90 1000", "90-100 2000"), formatSchedule(NOW.plusSeconds(3700), event));
+    assertEquals(List.of(), formatSchedule(NOW.plusSeconds(6000), event));
+  }
+
+  @Test
+  void booksAnUnboundedImmediateEventInRollingBlocks() throws Exception {
+    Event event = parseEvent("e", "", "0001-01-01T00:00:00Z", "P9999Y", "[-1]");
+    assertEquals(
+        List.of("90-120 1000", "120-150 1000"), formatSchedule(NOW.plusSeconds(6000), event));
+  }
+
+  @Test
+  void readsAnImmediateZeroDurationAsACancellation() throws Exception {
+    assertEquals(List.of(), formatSchedule(NOW, parseEvent("e", "", "0001-01-01", "PT0S", "[-1]")));
+  }
+
+  @Test
+  void shiftsARandomizedStartReproducibly() throws Exception {
+    Set<Instant> starts = new HashSet<>();
+    for (int i = 0; i < 20; i++) {
+      String duration = "PT1H', 'randomizeStart': 'PT5M";
+      Event event = parseEvent("e" + i, "", START, duration, "[-1]");
+      assertEquals(event, parseEvent("e" + i, "", START, duration, "[-1]"));
+      Instant start = event.intervals().getFirst().range().start();
+      assertTrue(Duration.between(NOW, start).abs().toSeconds() <= 300);
+      starts.add(start);
+    }
+    assertTrue(starts.size() > 10);
+  }
+
+  @Test
+  void refusesWhatItCannotFollow() {
+    String units =
+        "'payloadDescriptors': [{'payloadType': 'DISPATCH_SETPOINT', 'units': 'PERCENT'}],";
+    assertThrows(
+        IllegalArgumentException.class, () -> parseEvent("e", units, START, "PT1H", "[5]"));
+    assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "", START, "PT1H", "['5']"));
+    assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "", START, "-PT1H", "[5]"));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> parseEvent("e", "", "2027-03-28T00:00:00", "PT1H", "[5]"));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> parseEvent("e", "'duration': 'P9999Y',", START, "PT1S", "[5]"));
+  }
+
+  @Test
+  void schedulesReports() throws Exception {
+    Event event = parseEvent("e", "", START, "PT30M", "[1]", "[2]", "[3]");
+    assertEquals(List.of("90 [0, 1, 2]"), formatReports(event, "{'payloadType': 'USAGE'}"));
+    assertEquals(
+        List.of("30 [0]", "60 [1]", "90 [2]"),
+        formatReports(event, "{'payloadType': 'DEMAND', 'numIntervals': 1, 'repeat': -1}"));
+    assertEquals(
+        List.of("0 [0, 1]", "30 [1, 2]"),
+        formatReports(
+            event,
+            "{'payloadType': 'STORAGE_MAX_CHARGE_POWER', 'historical': false, 'numIntervals': 2, 'frequency': 1, 'repeat': 2}"));
+    assertThrows(
+        IllegalArgumentException.class, () -> formatReports(event, "{'payloadType': 'BASELINE'}"));
+  }
+
+  private static List<String> formatReports(Event event, String descriptor) throws IOException {
+    return ReportRequest.parse(event, parseJson(descriptor)).stream()
+        .map(
+            request ->
+                getMinute(request.dueAt())
+                    + " "
+                    + request.intervals().stream().map(Event.Interval::id).toList())
+        .toList();
+  }
+
+  private static List<String> formatSchedule(Instant now, Event... events) {
+    return Segment.computeEffectiveSchedule(List.of(events), Event.SETPOINT, now).stream()
+        .filter(segment -> segment.isDue(now))
+        .map(
+            segment ->
+                getMinute(segment.range().start())
+                    + "-"
+                    + getMinute(segment.range().end())
+                    + " "
+                    + segment.watts())
+        .toList();
+  }
+
+  private static long getMinute(Instant time) {
+    return Duration.between(NOW, time).toMinutes();
+  }
+
+  private static Event parseEvent(
+      String id, String members, String start, String duration, String... values)
+      throws IOException {
+    String intervals =
+        IntStream.range(0, values.length)
+            .mapToObj(
+                i ->
+                    "{'id': %d, 'payloads': [{'type': 'DISPATCH_SETPOINT', 'values': %s}]}"
+                        .formatted(i, values[i]))
+            .collect(Collectors.joining(","));
+    return Event.parse(
+        parseJson(
+            """
+            {%s 'id': '%s', 'createdDateTime': '%s', 'modificationDateTime': '%s',
+             'intervalPeriod': {'start': '%s', 'duration': '%s'}, 'intervals': [%s]}
+            """
+                .formatted(members, id, NOW, NOW, start, duration, intervals)),
+        List.of(Event.SETPOINT),
+        NOW);
+  }
+
+  private static JsonNode parseJson(String text) throws IOException {
+    return VtnClient.MAPPER.readTree(text.replace('\'', '"'));
+  }
+}

@@ -1,0 +1,240 @@
+package com.rubicell.openadr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** An OpenADR 3.1 server in memory, which refuses requests that lack what the contract requires. */
+public final class TestVtn implements AutoCloseable {
+  public static final String CLIENT_SECRET = "s3cret&=";
+
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Map<String, List<String>> REQUIRED_POINTERS =
+      Map.of(
+          "reports",
+          List.of(
+              "/eventID",
+              "/clientName",
+              "/resources/0/resourceName",
+              "/resources/0/intervals/0/id",
+              "/resources/0/intervals/0/payloads/0/type",
+              "/resources/0/intervals/0/payloads/0/values"),
+          "subscriptions",
+          List.of(
+              "/clientName",
+              "/objectOperations/0/objects",
+              "/objectOperations/0/operations",
+              "/objectOperations/0/callbackUrl"));
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+  private final Map<String, Map<String, ObjectNode>> collections = new HashMap<>();
+  private int tokenNumber;
+  private int objectCount;
+  private int throttledCount;
+  private Runnable pageListener = () -> {};
+
+  private record Answer(int status, Object body) {}
+
+  public TestVtn() throws IOException {
+    server.createContext("/", this::handleRequest);
+    server.start();
+  }
+
+  /** Writes a configuration for this server, followed by {@code text}, and returns its path. */
+  public Path writeConfiguration(Path file, String text) throws IOException {
+    Files.writeString(file.resolveSibling("secret"), CLIENT_SECRET + "\n");
+    return Files.writeString(
+        file,
+        "server_url = '"
+            + getUrl()
+            + "'\nclient_name = 'fleet'\nclient_id = 'fleet'\nclient_secret_file = 'secret'\n"
+            + text);
+  }
+
+  /** Creates or replaces an event, whose JSON may use single quotes, and calls the webhooks. */
+  public synchronized void putEvent(String id, String json) throws IOException {
+    var event = (ObjectNode) MAPPER.readTree(json.replace('\'', '"'));
+    storeObject("events", id, event);
+    notifySubscribers(event);
+  }
+
+  public synchronized void deleteEvent(String id) {
+    notifySubscribers(Objects.requireNonNull(getCollection("events").remove(id)));
+  }
+
+  public synchronized List<ObjectNode> listObjects(String collection) {
+    return List.copyOf(getCollection(collection).values());
+  }
+
+  public synchronized void expireTokens() {
+    tokenNumber++;
+  }
+
+  /** Answers the next {@code requestCount} requests with 429. */
+  public synchronized void throttleRequests(int requestCount) {
+    throttledCount = requestCount;
+  }
+
+  synchronized void runAfterNextPage(Runnable action) {
+    pageListener = action;
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    httpClient.shutdownNow();
+  }
+
+  private String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private Map<String, ObjectNode> getCollection(String name) {
+    return collections.computeIfAbsent(name, _ -> new LinkedHashMap<>());
+  }
+
+  private void storeObject(String collection, String id, ObjectNode object) {
+    String time = Instant.now().toString();
+    ObjectNode previous = getCollection(collection).put(id, object);
+    object
+        .put("id", id)
+        .put("modificationDateTime", time)
+        .put(
+            "createdDateTime", previous == null ? time : previous.path("createdDateTime").asText());
+  }
+
+  private void notifySubscribers(ObjectNode event) {
+    for (ObjectNode subscription : listObjects("subscriptions")) {
+      JsonNode operation = subscription.at("/objectOperations/0");
+      var _ =
+          httpClient.sendAsync(
+              HttpRequest.newBuilder(URI.create(operation.path("callbackUrl").asText()))
+                  .header("Authorization", "Bearer " + operation.path("bearerToken").asText())
+                  .POST(
+                      HttpRequest.BodyPublishers.ofString(
+                          "{\"objectType\":\"EVENT\",\"object\":" + event + "}"))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding());
+    }
+  }
+
+  private synchronized void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Answer answer =
+          computeAnswer(
+              exchange,
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+      byte[] body = MAPPER.writeValueAsBytes(answer.body());
+      exchange.getResponseHeaders().set("Retry-After", "1");
+      exchange.sendResponseHeaders(answer.status(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private Answer computeAnswer(HttpExchange exchange, String body) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    if (throttledCount > 0) {
+      throttledCount--;
+      return new Answer(429, "too many requests");
+    }
+    if (path.equals("/auth/server")) {
+      return new Answer(200, Map.of("tokenURL", getUrl() + "/auth/token"));
+    }
+    if (path.equals("/auth/token")) {
+      return parseForm(body)
+              .equals(
+                  Map.of(
+                      "grant_type",
+                      "client_credentials",
+                      "client_id",
+                      "fleet",
+                      "client_secret",
+                      CLIENT_SECRET))
+          ? new Answer(200, Map.of("access_token", "t" + tokenNumber, "expires_in", 3600))
+          : new Answer(401, "invalid_client");
+    }
+    if (!("Bearer t" + tokenNumber)
+        .equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+      return new Answer(401, "invalid token");
+    }
+    String[] parts = path.split("/", -1);
+    return switch (exchange.getRequestMethod()) {
+      case "GET" -> listPage(parts[1], parseForm(exchange.getRequestURI().getRawQuery()));
+      case "DELETE" ->
+          new Answer(getCollection(parts[1]).remove(parts[2]) == null ? 404 : 200, Map.of());
+      default ->
+          writeObject(
+              parts[1],
+              parts.length > 2 ? parts[2] : "o" + objectCount++,
+              (ObjectNode) MAPPER.readTree(body));
+    };
+  }
+
+  private Answer writeObject(String collection, String id, ObjectNode object) {
+    for (String pointer : REQUIRED_POINTERS.getOrDefault(collection, List.of("/not-writable"))) {
+      if (object.at(pointer).isMissingNode()) {
+        return new Answer(400, pointer + " is required");
+      }
+    }
+    if (collection.equals("reports")
+        && !getCollection("events").containsKey(object.path("eventID").asText())) {
+      return new Answer(409, "unknown eventID");
+    }
+    storeObject(collection, id, object);
+    return new Answer(201, object);
+  }
+
+  private Answer listPage(String collection, Map<String, String> query) {
+    int limit = Integer.parseInt(query.getOrDefault("limit", "50"));
+    List<ObjectNode> page =
+        listObjects(collection).stream()
+            .filter(
+                object ->
+                    !query.containsKey("eventID")
+                        || object.path("eventID").asText().equals(query.get("eventID")))
+            .filter(
+                object ->
+                    !collection.equals("events")
+                        || object
+                            .path("targets")
+                            .valueStream()
+                            .anyMatch(name -> name.asText().equals(query.get("targets"))))
+            .skip(Integer.parseInt(query.getOrDefault("skip", "0")))
+            .limit(limit)
+            .toList();
+    pageListener.run();
+    pageListener = () -> {};
+    return limit > 50 ? new Answer(400, "limit must be at most 50") : new Answer(200, page);
+  }
+
+  private static Map<String, String> parseForm(String text) {
+    return Arrays.stream(text.split("&", -1))
+        .map(pair -> pair.split("=", 2))
+        .collect(
+            Collectors.toMap(
+                pair -> pair[0], pair -> URLDecoder.decode(pair[1], StandardCharsets.UTF_8)));
+  }
+}

@@ -1,0 +1,99 @@
+package com.rubicell.openadr;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VtnClientTest {
+  private static final String TABLES =
+      "[[program]]\nid = 'p'\nprice_per_mwh = 160.0\n[[target]]\nname = 'a'\nregion_id = 'north'\n";
+  private static final Map<String, String> FILTERS = Map.of("targets", "a");
+
+  @TempDir Path directory;
+
+  @Test
+  void listsEveryEventWhileADeletionShiftsThePages() throws Exception {
+    try (var server = new TestVtn();
+        var client = new VtnClient(loadConfiguration(server, TABLES))) {
+      for (int i = 0; i < 150; i++) {
+        server.putEvent("e" + i, "{'targets': ['a']}");
+      }
+      server.runAfterNextPage(() -> server.deleteEvent("e3"));
+      assertEquals(
+          IntStream.range(0, 150).filter(i -> i != 3).mapToObj(i -> "e" + i).toList(),
+          client.listObjects("/events", FILTERS).stream()
+              .map(json -> json.path("id").asText())
+              .toList());
+    }
+  }
+
+  @Test
+  void renewsAnExpiredTokenAndObeysRetryAfter() throws Exception {
+    try (var server = new TestVtn();
+        var client = new VtnClient(loadConfiguration(server, TABLES))) {
+      server.putEvent("e", "{'targets': ['a']}");
+      assertEquals(1, client.listObjects("/events", FILTERS).size());
+      server.expireTokens();
+      server.throttleRequests(1);
+      long startNanos = System.nanoTime();
+      assertEquals(1, client.listObjects("/events", FILTERS).size());
+      assertTrue(System.nanoTime() - startNanos >= 1_000_000_000);
+    }
+  }
+
+  @Test
+  void failsWithAWrongSecretAndReadsItsReplacement() throws Exception {
+    try (var server = new TestVtn();
+        var client = new VtnClient(loadConfiguration(server, TABLES))) {
+      Files.writeString(directory.resolve("secret"), "wrong");
+      var failure = assertThrows(IOException.class, () -> client.listObjects("/events", FILTERS));
+      assertTrue(failure.toString().contains("/auth/token returned HTTP 401"), failure.toString());
+      Files.writeString(directory.resolve("secret"), TestVtn.CLIENT_SECRET);
+      assertEquals(List.of(), client.listObjects("/events", FILTERS));
+    }
+  }
+
+  @Test
+  void namesTheInvalidKeyOfAConfiguration() throws Exception {
+    try (var server = new TestVtn()) {
+      Map.of(
+              "poll_s = 1\n" + TABLES,
+              "unknown key poll_s",
+              "poll_interval_s = 0\n" + TABLES,
+              "poll_interval_s must be",
+              "listen = '80'\n" + TABLES,
+              "listen must be HOST:PORT",
+              "listen = '127.0.0.1:80'\nwebhook_url = 'http://ven.invalid'\n" + TABLES,
+              "webhook_url must be an https",
+              "listen = \n" + TABLES,
+              "line 5",
+              TABLES.replace("160.0", "'high'"),
+              "price_per_mwh must be",
+              TABLES + "zone_id = 'z'\n",
+              "exactly one of region_id and zone_id",
+              TABLES + "[[target]]\nname = 'b'\nregion_id = 'north'\n",
+              "region_id north is listed twice")
+          .forEach(
+              (text, expected) -> {
+                var failure =
+                    assertThrows(
+                        IllegalArgumentException.class, () -> loadConfiguration(server, text));
+                assertTrue(failure.toString().contains(expected), failure.toString());
+              });
+    }
+  }
+
+  private AdapterConfiguration loadConfiguration(TestVtn server, String text) throws IOException {
+    return AdapterConfiguration.load(
+        server.writeConfiguration(directory.resolve("openadr.toml"), text));
+  }
+}

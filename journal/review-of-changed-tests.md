@@ -103,6 +103,32 @@ Each bug had a case that failed. `readsTheSpoolAfterEachSealOfABacklog` [passes 
 A fifth such model read the changes from `aafe9706` to `3045ef4c`. No assertion was loosened. Two tests of `EnergyProjectionTest` became expected failures with the same values,
 when [their fix was undone](bugs/projection-ignores-power.md).
 
+## Changes in format version 6
+
+[history-checker.md](history-checker.md#review-of-changed-tests) covers the changes up to `96498168`. Another model that wrote no product code read
+the simulation's changes since `1e4f68d7`, and every changed or deleted line of a test from `a5ad6ef9` to `8b65aaeb`. No Spin model or released fixture was modified.
+
+| Change | Verdict | Action |
+|---|---|---|
+| The simulation checks liveness one period later after a start under `/1` | Right. Such a cluster accepts only ceases until the next boundary, which is at most one period away. The limits and the checked duration are the same, and `BookingUpgradeTest` covers that period. | None |
+| `SetpointChecker` checks a split's terms with the product's `findViolation` | Looser: one mistake would pass both. | It computes the specification's rules itself. `SetpointCheckerTest` breaks each by one step. |
+| Its bound of the trim gained 10 kW and 250 W a battery | It follows the specification. In the simulation's small fleets it hardly limits anything, so only `ControlLoopTest` and its like judge the trim. | None |
+| `MissedStopTest` replaces an expected failure with a test that the lease ends the overrun | **Looser.** The behaviour is unchanged, and became [a limit](bugs/retired-battery-runs-at-another-gateway.md). Its argument holds for a battery that stays disconnected. One that reconnects could be stopped sooner. | None |
+| `HubReadingTest` and `GatewayReportTest` expect 0x87 in place of `other_hub` and `after_hub_change` | Stricter for loss. A battery's present hub may now report seconds in which another hub had it. | None |
+| `ApiClientTest` loses its cases for api nodes of an earlier release | They went with those fallbacks. The upgrade stops every node. | None |
+| `MeasuredBaselineTest` expects longer windows, and has 40,000 batteries where it needs 10 s | As exact, for a changed rule | None |
+| The checks of the simulation and the benchmark let a held 0 W be continued | They follow the changed protocol, and a held battery may no longer be `idle`. | None |
+| `ScheduleChecker` and the history checker let a re-split end 1 s before a restriction. The latter also lets it start at an earlier point of a ramp. | They follow the specification, which lacked both rules. The level is still compared at each point. | The specification has them. |
+| The scenario `RESTRICTIONS` takes 2 of the 14 shares of `RANDOM_FAULTS` | It injects the same kinds of fault, more rarely and for longer. Those seeds give other runs. | None |
+| `BatteryClientTest` expects an attempt every 2 s beside a slow handshake; `NodeContextTest` skips heartbeats | As exact, for changed behaviour. The latter echoes them, so that a timeout cannot pass for the expected close. | None |
+| `ScheduleChecker` allows 3 W, not 2 W, inside a ramp that a restriction ends | Looser by one rounding, and beyond the specification | The specification and the history checker have that bound. |
+| `ControlLoopTest` asks 1% and 2% again, and checks an ended loss sooner | Stricter. The cases that miss those limits are known issues, and keep their former assertions. | None |
+| `SimulatedDevice` reconnects a hub that attached before its enrolment | It skips that hub's documented wait of 30 s. No limit changed. | None |
+| `PayoutTest`, `StatementPublicationTest` | As exact, for the new weights and column | None |
+| `PackedOffsetsTest` is deleted | It went with its class. | None |
+| `RandomBookingTest`, whose two expected failures became plain tests; `PackedBitmapTest`, `PythonVerifierTest` | Stricter | None |
+| `DeliveryCollectorTest`, `SimulatedEnvironment`, fixtures and changed signatures | The same assertions. Tasks take simulated time only where a test asks for it. | None |
+
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.

@@ -380,7 +380,7 @@ class FleetAdministrator:
                     self.rows[name] = replace(self.rows[name], region_id=region_id, zone_id="")
                 elif kind == "zone":
                     zone_id = self.rows[name].zone_id and f"{original.region_id}-{generator.randrange(2)}"
-                    self.rows[name] = replace(self.rows[name], zone_id=zone_id)
+                    self.rows[name] = replace(self.rows[name], zone_id=zone_id, household_id=f"tenant-of-{name}")
                 else:
                     self.rows[name] = replace(
                         self.rows[name], rating_w=original.rating_w // generator.choice((1, 2, 4))

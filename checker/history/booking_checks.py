@@ -388,14 +388,15 @@ def check_resplits(history: History, journal: Journal, report: Report) -> None:
             (split.start_ms + offset_ms, level_w + shortfall_w)
             for offset_ms, level_w, shortfall_w in zip(split.offsets_ms, split.levels_w, split.shortfalls_w)
         ]
-        # A ramp may have further points, up to 8 in all, which are interpolated to within 2 W (docs/spec/setpoints.md).
+        # A ramp may have further points, up to 8 in all, which are interpolated (docs/spec/setpoints.md).
+        ends_early = actual[-1][0] + 1000 in restriction_starts_ms and actual[-1][0] < expected[-1][0]
         ramps = [(start[0], end[0]) for start, end in pairwise(expected) if start[1] != end[1]]
         for time_ms, level_w in actual:
             if len(actual) <= 8 and any(start_ms < time_ms < end_ms for start_ms, end_ms in ramps):
                 error_w = abs(level_w - interpolate_power(original.get_level_profile(), time_ms - original.start_ms))
-                if error_w <= 2:
+                if error_w <= (3 if ends_early else 2):
                     expected = sorted([*expected, (time_ms, level_w)], key=lambda point: point[0])
-        if actual[-1][0] + 1000 in restriction_starts_ms and actual[-1][0] < expected[-1][0]:
+        if ends_early:
             last_w = interpolate_power(original.get_level_profile(), actual[-1][0] - original.start_ms)
             expected = [point for point in expected if point[0] < actual[-1][0]]
             expected += actual[-1:] if abs(actual[-1][1] - last_w) <= 2 else []

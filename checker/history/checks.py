@@ -6,7 +6,7 @@ import struct
 from collections import Counter, defaultdict
 from hashlib import sha256
 
-from . import booking_checks, delivery_checks, meter_corrections, restrictions, statement_checks
+from . import booking_checks, delivery_checks, meter_corrections, payout, restrictions, statement_checks
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import (
     CEASE_PROFILE,
@@ -351,5 +351,6 @@ CHECKS = [
     check_rulesets,
     check_revisions,
     statement_checks.check_statements,
+    payout.check_payout,
     check_run,
 ]

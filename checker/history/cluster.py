@@ -10,7 +10,7 @@ import sys
 from collections.abc import Iterable
 from pathlib import Path
 
-from .records import PERIOD_S, Enrolment, Json
+from .records import AGGREGATOR_PERCENT, PERIOD_S, Enrolment, Json
 from .transports import HOST, HttpClient, create_tls_context
 
 RUBICELL = "bin/rubicell"
@@ -34,9 +34,9 @@ def has_private_loopback() -> bool:
 
 
 def format_fleet_file(enrolments: Iterable[Enrolment]) -> str:
-    rows = ["battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,hub_id,zone_id"] + [
+    rows = ["battery_id,region_id,max_charge_w,max_discharge_w,capacity_wh,hub_id,zone_id,household_id"] + [
         f"{item.battery_id},{item.region_id},{item.rating_w},{item.rating_w},{item.capacity_wh},"
-        f"{item.hub_id},{item.zone_id}"
+        f"{item.hub_id},{item.zone_id},{item.household_id}"
         for item in enrolments
     ]
     return "\n".join(rows) + "\n"
@@ -173,6 +173,11 @@ class Cluster:
             self.admin_clients = {node: HttpClient(self.get_first_port(node) + 1, context) for node in ALL_NODES}
         requests = [self.admin_clients[node].request_json("/status", timeout_s=1) for node in nodes]
         return {node: attempt.body for node, attempt in zip(nodes, await asyncio.gather(*requests))}
+
+    def run_payout(self, bundles_directory: Path, output_directory: Path) -> subprocess.CompletedProcess[str]:
+        options = ("--aggregator-percent", AGGREGATOR_PERCENT, "--output", output_directory)
+        trust_path = self.directory / "trusted-keys.pem"
+        return run_command(RUBICELL, "payout", bundles_directory, "--trust", trust_path, *options, check=False)
 
     def run_verifiers(self, bundle_path: Path, *options: object) -> list[tuple[str, int, str]]:
         """Returns the name, exit status and output of each verifier."""

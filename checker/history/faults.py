@@ -19,6 +19,7 @@ from .records import CLOSE_GRACE_S, PERIOD_S, DiskSample, Fault, History, Quorum
 READY_TIMEOUT_S = 150
 RANDOM_OVERLAP_S = 25
 QUIET_S = 25
+STARVATION_S = 15
 SIGNAL_DELAY_S = 0.05  # The time allowed for a signal to stop every thread of a process.
 
 DISPATCH_NODES = JOURNAL_NODES[0]
@@ -68,6 +69,8 @@ class FaultInjector:
             "gateway_kill": lambda: self.restart_nodes([self.generator.choice(GATEWAY_NODES)]),
             "gateway_short_pause": lambda: self.pause_nodes([self.generator.choice(GATEWAY_NODES)], 2),
             "gateway_long_pause": lambda: self.pause_nodes([self.generator.choice(GATEWAY_NODES)], 9),
+            "gateway_starved": lambda: self.starve_nodes([self.generator.choice(GATEWAY_NODES)]),
+            "all_gateways_starved": partial(self.starve_nodes, GATEWAY_NODES),
             "api_kill": partial(self.restart_nodes, API_NODES[:1]),
             "api_pause": partial(self.pause_nodes, API_NODES[:1], 3),
             "settler_disk_loss": lambda: self.restart_nodes([self.generator.choice(SETTLER_NODES)], self.choose_loss()),
@@ -225,6 +228,13 @@ class FaultInjector:
         self.send_signal(nodes, signal.SIGSTOP)
         await asyncio.sleep(duration_s)
         self.send_signal(nodes, signal.SIGCONT)
+
+    async def starve_nodes(self, nodes: list[str]) -> None:
+        """Lets nodes run for under 1% of the time, in slices that are too frequent to count as one pause."""
+        end_time, pause_s = get_time() + STARVATION_S, self.generator.choice((0.2, 0.6))
+        while get_time() < end_time:
+            await self.pause_nodes(nodes, pause_s)
+            await asyncio.sleep(0.001)
 
     async def restart_nodes(self, nodes: list[str], disk_state: str = "intact") -> None:
         """Kills and restarts nodes. disk_state applies to nodes[0] only."""

@@ -69,7 +69,8 @@ def create_enrolments(battery_count: int, generator: random.Random) -> dict[str,
         # Two batteries of each region have no zone, so that restrictions cannot take all of its power.
         has_zone = region_id in ZONED_REGIONS and index >= 2 * len(REGION_WEIGHTS)
         zone_id = f"{region_id}-{index % 2}" if has_zone else ""
-        behaviour = (link_class, features, gain, is_enrolled_late, meter_step_j, home_w, zone_id)
+        household_id = f"home-{index // 2}" if index % 10 else ""
+        behaviour = (link_class, features, gain, is_enrolled_late, meter_step_j, home_w, zone_id, household_id)
         enrolments[battery_id] = Enrolment(battery_id, region_id, rating_w, 3 * rating_w, hub_id, *behaviour)
     return enrolments
 

@@ -181,6 +181,10 @@ class Registration:
     placements: list[Placement] = field(default_factory=list)
     moves: list[tuple[int, str]] = field(default_factory=list)  # (effective_period, region_id)
     retired_period: float = math.inf
+    households: list[tuple[int, str]] = field(default_factory=list)  # (effective_period, household_id)
+
+    def get_household_id(self, period: int) -> str:
+        return next((name for first_period, name in reversed(self.households) if first_period <= period), "")
 
     def get_region_id(self, period: int) -> str:
         moves = sorted((item for item in self.moves if item[0] <= period), key=lambda item: item[0])
@@ -547,6 +551,10 @@ def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: by
         case 45:
             _, _, issued_at_ms = decoder.read_text(), decoder.read_text(), decoder.read_int64()
             journal.overtakes.append((header.entry_index, issued_at_ms))
+        case 74:
+            _, period, indexes = decoder.read_text(), decoder.read_int64(), decoder.read_list(decoder.read_int32)
+            for index, household_id in zip(indexes, decoder.read_list(decoder.read_text), strict=True):
+                journal.registry[journal.battery_ids[index]].households.append((period, household_id))
         case 64:
             parse_readings(journal, decoder, header.period, seal_number)
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-from . import booking_checks, checks, delivery_checks, meter_corrections, restrictions, statement_checks
+from . import booking_checks, checks, delivery_checks, meter_corrections, payout, restrictions, statement_checks
 from .api_clients import TWO_NODE
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import Delivery, Journal, Split
@@ -111,6 +111,8 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     yield "P3_PUBACK_WITHOUT_COMMIT", checks.check_readings, replace(history, protocol_errors=errors)
     early_readings = [item._replace(is_early=True) for item in journal.readings]
     yield "P3_READING_LOST", checks.check_readings, replace(journal, readings=early_readings)
+    odd_periods = {key: item for key, item in journal.statements.items() if key[0] % 2}
+    yield "PO_WRONG_PAYOUT", payout.check_payout, replace(journal, statements=odd_periods)
     yield from generate_booking_mutations(history, journal)
     yield from generate_delivery_mutations(history, journal)
     if history.restrictions:

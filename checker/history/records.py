@@ -11,6 +11,7 @@ DELIVERY_WINDOW_S = 0.25
 HOLD_TIMEOUT_S = 15
 MAX_CLOCK_DRIFT = 0.001
 METER_STEP_J = 36_000
+AGGREGATOR_PERCENT = 17
 PAY_AS_INSTRUCTED, GB_BALANCING = "pay-as-instructed/4", "gb-balancing/3"
 
 Json = dict[str, Any]
@@ -38,6 +39,7 @@ class Enrolment:
     meter_step_j: int = 1
     home_w: int = 0  # The output while the battery follows no setpoint.
     zone_id: str = ""
+    household_id: str = ""
 
 
 @dataclass(slots=True)
@@ -253,6 +255,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     quorum_losses: list[QuorumLoss] = field(default_factory=list)
     disk_samples: list[DiskSample] = field(default_factory=list)
+    payout_csv: str = ""
     liveness_failures: list[str] = field(default_factory=list)
     # (verifier name, whether the bundle was altered, exit status, output)
     verifier_results: list[tuple[str, bool, int, str]] = field(default_factory=list)

@@ -204,5 +204,9 @@ def record_history(options: Options, output_directory: Path) -> History:
         history.reboots += fleet_history.reboots
         history.power_limits += fleet_history.power_limits
     verify_bundles(cluster, history, output_directory)
+    if (payout := cluster.run_payout(output_directory / "bundles", output_directory / "payout")).returncode:
+        history.liveness_failures.append(f"payout exited with status {payout.returncode}: {payout.stdout[-500:]}")
+    else:
+        history.payout_csv = (output_directory / "payout" / "payout.csv").read_text()
     (output_directory / "history.pickle").write_bytes(pickle.dumps(history))
     return history

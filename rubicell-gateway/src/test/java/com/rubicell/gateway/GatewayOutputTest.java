@@ -57,6 +57,21 @@ class GatewayOutputTest {
     reader.expectPacket("PUBACK", 0x90, "the topic must be");
   }
 
+  @Test
+  void writesToASuspendedConnectionOnlyWhenItResumes() {
+    JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
+    battery.sendReport(JsonClient.formatReading(0, fixture.getSecond() - 1, 100));
+    int previousCount = battery.getGatewayWriteCount();
+    DeviceConnection connection = fixture.gateway.findConnection(0);
+
+    connection.setSuspended(true);
+    battery.runSeconds(3);
+    assertEquals(previousCount, battery.getGatewayWriteCount());
+
+    connection.setSuspended(false);
+    battery.expectPacket("PUBACK", 0, "");
+  }
+
   /** Stays within the input rate limit. */
   private void sendInvalidMessages(int messageCount, JsonClient... clients) {
     for (int count = 0; count < messageCount; count++) {

@@ -13,6 +13,7 @@ import com.rubicell.dispatch.market.MarketLedger;
 import com.rubicell.dispatch.market.MeterCorrectionLedger;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.IdTable;
+import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.DeferredRisks;
 import com.rubicell.dispatch.schedule.Schedule;
@@ -30,6 +31,7 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -177,7 +179,22 @@ public final class DispatchState implements DeliveryHost, SealContext {
     return unsent;
   }
 
+  /**
+   * Names only what {@code change} does, since every region would be most of an acknowledgement.
+   */
+  public IdTable createIdTable(ScheduleChange change) {
+    int[] regionIndexes = change.listRegionIndexes();
+    List<String> regionIds =
+        Arrays.stream(regionIndexes).mapToObj(i -> fleet.getRegion(i).getRegionId()).toList();
+    return createIdTable(change.streamInstructionIndexes(), regionIds, regionIndexes);
+  }
+
   public IdTable createIdTable(LongStream instructionIndexes) {
+    return createIdTable(instructionIndexes, fleet.getRegionIds(), new int[0]);
+  }
+
+  private IdTable createIdTable(
+      LongStream instructionIndexes, List<String> regionIds, int[] regionIndexes) {
     var indexes = new LongArrayList();
     List<String> instructionIds = new ArrayList<>();
     for (long index : instructionIndexes.sorted().distinct().toArray()) {
@@ -187,7 +204,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
         instructionIds.add(instructionId.get());
       }
     }
-    return new IdTable(fleet.getRegionIds(), indexes.toLongArray(), instructionIds);
+    return new IdTable(regionIds, indexes.toLongArray(), instructionIds, regionIndexes);
   }
 
   public Registry getRegistry() {

@@ -322,7 +322,7 @@ public final class InstructionProcessor {
                   wait.micros(),
                   isUnsent,
                   acceptance.change(),
-                  state.createIdTable(acceptance.change().streamInstructionIndexes())));
+                  state.createIdTable(acceptance.change())));
         });
   }
 

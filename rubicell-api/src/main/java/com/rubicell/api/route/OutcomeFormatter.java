@@ -180,7 +180,7 @@ public final class OutcomeFormatter {
               .put("instruction_id", instruction.instructionId())
               .put("instruction_index", instruction.index());
       for (int regionIndex : instruction.regionIndexes()) {
-        element.withArrayProperty("regions").add(ids.regionIds().get(regionIndex));
+        element.withArrayProperty("regions").add(ids.getRegionId(regionIndex));
       }
     }
   }

@@ -110,7 +110,7 @@ public final class ScheduleFormatter {
   static ArrayNode formatRegions(int[] regionIndexes, IdTable ids) {
     ArrayNode regions = JsonNodeFactory.instance.arrayNode(regionIndexes.length);
     for (int regionIndex : regionIndexes) {
-      regions.add(ids.regionIds().get(regionIndex));
+      regions.add(ids.getRegionId(regionIndex));
     }
     return regions;
   }
@@ -139,7 +139,7 @@ public final class ScheduleFormatter {
 
   static ObjectNode formatDeficit(EnergyDeficit deficit, IdTable ids) {
     return formatReference(deficit.instructionIndex(), ids)
-        .put("region_id", ids.regionIds().get(deficit.regionIndex()))
+        .put("region_id", ids.getRegionId(deficit.regionIndex()))
         .put("missing_wh", deficit.missingWattHours());
   }
 

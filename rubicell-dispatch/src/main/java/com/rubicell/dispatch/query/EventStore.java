@@ -204,14 +204,17 @@ public final class EventStore {
           .filter(chunk -> chunk.containsIndex(index))
           .findFirst();
     }
-    EventChunk oldest = null;
-    for (EventChunk chunk : chunks.reversed()) {
-      if (chunk.getLastIndex() < index) {
-        break;
+    int lower = 0;
+    int upper = chunks.size() - 1;
+    while (lower < upper) {
+      int middle = (lower + upper) >>> 1;
+      if (chunks.get(middle).getLastIndex() < index) {
+        lower = middle + 1;
+      } else {
+        upper = middle;
       }
-      oldest = chunk;
     }
-    return Optional.ofNullable(oldest).filter(chunk -> chunk.containsIndex(index));
+    return Optional.of(chunks.get(lower)).filter(chunk -> chunk.containsIndex(index));
   }
 
   private RetainedChunk dropEndedInstructions(RetainedChunk retained) {

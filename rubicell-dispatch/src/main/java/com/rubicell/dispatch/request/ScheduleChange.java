@@ -3,6 +3,8 @@ package com.rubicell.dispatch.request;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Since;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -34,6 +36,15 @@ public record ScheduleChange(
 
   ScheduleChange removeAtRisk() {
     return new ScheduleChange(displaced, List.of(), skippedRegionIndexes, isRiskDeferred);
+  }
+
+  /** Returns the regions that this change names, in ascending order. */
+  public int[] listRegionIndexes() {
+    var regions = new BitSet();
+    displaced.forEach(each -> Arrays.stream(each.regionIndexes()).forEach(regions::set));
+    atRisk.forEach(deficit -> regions.set(deficit.regionIndex()));
+    Arrays.stream(skippedRegionIndexes).forEach(regions::set);
+    return regions.stream().toArray();
   }
 
   /** Returns the indexes of the instructions that this change names, with repeats. */

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 
@@ -38,7 +39,10 @@ public record SplitPolicy(boolean isNewLevel, boolean isFrequent) {
   /** Makes {@code column} sum to {@code levelWatts}, which is at most the total capacity. */
   void reachLevel(SetpointColumn column, Capacity capacity, long levelWatts) {
     long[] wattsByLinkClass = capacity.sumByLinkClass();
-    long preferredWatts = Arrays.stream(wattsByLinkClass).skip(MIN_PREFERRED_LINK_CLASS).sum();
+    long preferredWatts =
+        Proportions.sumValues(
+            Arrays.copyOfRange(
+                wattsByLinkClass, MIN_PREFERRED_LINK_CLASS, wattsByLinkClass.length));
     int minLinkClass = MIN_PREFERRED_LINK_CLASS;
     // When most inverters are at a limit, equal shares stay below it.
     if (wattsByLinkClass[RegionAvailability.MARGINAL_LINK_CLASS] > preferredWatts) {

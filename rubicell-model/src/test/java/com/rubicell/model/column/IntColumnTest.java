@@ -2,11 +2,13 @@ package com.rubicell.model.column;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.protocol.FormatException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,6 +27,20 @@ class IntColumnTest {
         assertArrayEquals(values, IntColumn.decode(column), "iteration=" + iteration);
         assertEquals(Arrays.stream(values).asLongStream().sum(), IntColumn.sumValues(column));
       }
+    }
+  }
+
+  @Test
+  void findsTheOnlyNonZeroValueInAnyBlock() {
+    for (int index = 0; index < 300; index++) {
+      int[] values = new int[300];
+      values[index] = -7;
+      byte[] column = DictionaryEncoder.encodeValues(values);
+      var indexes = new BitSet();
+      indexes.set(0, 400);
+      assertTrue(IntColumn.hasNonZeroValue(column, indexes), "index=" + index);
+      indexes.clear(index);
+      assertFalse(IntColumn.hasNonZeroValue(column, indexes), "index=" + index);
     }
   }
 

@@ -122,3 +122,74 @@ Pipelining needs the leader to validate against entries that it has not applied,
 - **Link threads do not save processor time.** The node thread and the link threads together used 104% of a core, against
   75% before, although the fence was added in between. Control links of the first twelve gateways therefore stay on the
   node thread, where a fence or barrier report needs no second wake-up.
+
+## Reports as changes, and a worker
+
+### Problem
+
+With 2,000,000 batteries on 168 gateways, the node thread was 69% busy with 40 regions and 78% with 330, and 85% and 92% in the 12 s after the loss of a site.
+Single tasks took up to 71 ms. Most of that grew with batteries times gateways, or with regions times gateways: every report held a summary of
+every region, and every changed roster whole.
+
+### Method
+
+`LeaderBenchmark --regions 330 --lost-replicas LEADER`, with async-profiler at 1 ms in every replica. **Each row is one run,** on 16 CPUs of a machine that other work kept
+at a load of 25 to 75. Cells are the leader's CPU milliseconds a second, before the fault and in the 12 s after it. Noise is about 10%.
+
+| Build | Node thread | Worker | Link threads | Collector |
+|---|---|---|---|---|
+| Start | 777; 917 | | 827; 769 | 326; 992 |
+| Reports as changes, merged on a worker | 501; 664 | 313; 591 | 817; 883 | 234; 918 |
+| Running sums of telemetry; lookups on followers; waiters by gateway | 550; 572 | 189; 631 | 932; 954 | 401; 1,017 |
+| No offsets in updates; recent batteries as columns; a reserved heap | 488; 556 | 175; 435 | 842; 877 | 138; 187 |
+| The same without the compiler's speculation. Not kept | 513; 593 | 187; 486 | 888; 927 | 133; 218 |
+| Polling the link threads, and the cheaper re-split planning and splits of the same day. No profiler | 316; 410 | 156; 438 | 781; 875 | 104; 163 |
+
+The third row ran on the busiest machine, with the leader on six CPUs of its own. Since rows hold several changes, these are the profiles' figures for each:
+
+| Change | Work | Before | After |
+|---|---|---|---|
+| Worker | Merging reports, availability, limits and records on the node thread, in the fault | 282 | 17 |
+| Worker | Telemetry on the node thread, in the fault; its longest task | Over 130; 71 ms | Under 5 |
+| Running sums | The whole worker, before the fault | 313 | 189 |
+| Lookups on followers | The node thread, in the fault | 94 | 18 |
+| No offsets in updates | Encoding rosters on the worker, while batteries reconnect | 186 | 0 |
+| Region metrics on the worker | A new leader's longest task | 102 ms | Not on the node thread |
+| Waiters by gateway | The barrier, in the fault | 10 | 10 to 14: no gain that showed |
+| Polling; no gateway on the node thread | Netty's own work on the node thread; the second figure has 40 regions | 80 | 53 |
+
+The heap was not measured apart from the columns, nor the cache of host clocks at all.
+
+### Decisions
+
+- **One report at a time.** A window of reports would need gap detection and a log of unacknowledged ones. With one, changes combine while the leader is slow, and the worker's
+  queue is bounded by the number of gateways. A repeat costs the node thread one comparison. The delay before results for a new leader became unnecessary.
+- **One worker,** not one for each region or gateway. It peaked at 0.6 cores, and needs no lock. It gets a copy of the journaled availability in each tick, for 7 ms a second.
+  A mirror that the worker updates itself would save that, but must follow every other entry that moves a battery.
+- **Lookups go through the leader.** Gateways could ask followers directly, at no cost to the leader, but a follower may not know of an enrolment or a change of hub that was just
+  acknowledged. A worker would need a second copy of the fleet's index.
+- **The heap follows the fleet.** A fixed `-Xms` needs the fleet's size at `cluster init`, and delays the start by 6 ms a megabyte on some hosts. A replica without its heap
+  campaigns last, and is not barred, so a whole cluster's restart does not wait. The cost is about 0.8 GB on each follower at 2,000,000 batteries.
+
+On separate machines, before the reserved heap, one stall of 136 ms caused five elections in 6 s. Each new leader's keepalive thread stalled too, with little stolen time. Their profiles
+had up to 1.3 s of committing heap pages, and up to 190 ms of zeroing a second 16 MiB buffer chunk. A dispatch node now has one chunk of 64 MiB.
+
+### The return of a site
+
+No collapse was reproduced with light gateways. In the first run with a return, 33 instructions took 500 to 769 ms in the first second. The node thread then waited 662 ms for a CPU,
+because two replicas caught up on five cores while 56 gateways reopened their links in the same machine. Its own work did not grow. With the leader on its own CPUs, the longest took
+373 ms. The collapse of the whole product on one machine was not repeated, so that a lack of CPU caused it too is only likely.
+
+On separate machines the return refused nothing, but the barrier's median was 254 ms for 10 s. The restarted gateways took batteries at once, while their node threads had a quarter of a core beside the compilers.
+
+### Wrong guesses
+
+- **Telemetry would be cheap once it had left the node thread.** Adding 168 summaries three times a second still took 220 ms a second, nearly all of it cache misses.
+- **Publishing it in the tick would do.** The control loop's tick runs just before, so it saw sums that were 100 ms old, and six of its tests failed. Sums now follow each report.
+- **A new leader compiles for seconds because of speculation.** Turning that off saved some compiler time, and made every other thread slower.
+
+### What remains
+
+With 40 regions, splitting takes 80 ms a second and applying availability 43, and the thread was 42% to 45% busy under the profiler. Tasks over 10 ms remain: a fleet-wide split,
+and a new leader's first splits and queries. The link threads take 0.8 cores for about 60,000 small messages a second, by estimate. While batteries reconnect, each report
+with a new one still fetches its whole region's setpoints again, for 0.2 cores.

@@ -15,6 +15,17 @@ A webhook only starts that loop early, so lost, repeated and reordered notificat
 - **The cluster is read first.** Whatever another instance has done is then for events no newer than those read next. An instance can still act on events that change after its read; its next round corrects that.
 - **Pages overlap by one event.** With offsets, a deletion hides an event, and its bookings would be cancelled. A changed overlap restarts the list.
 - **A running instruction is displaced, not cancelled,** so batteries do not stop in between. Future ones are cancelled first, which frees their energy.
+- **At most 32 targets are polled at once.** Without that bound, 330 targets used all 256 connections that an api node allows an identity, and locked out other users of that certificate.
+
+## Measured
+
+One run against go-openadr 0.17 with 330 regions and 2,000 events a minute, on a heavily loaded machine. The time is from the operator's `POST /events` to the cluster's acknowledgement,
+so it includes the server's own delivery of the webhook. The aim of at most 50 ms more than the direct API at p99 is not shown.
+
+| | p50 | p99 |
+|---|---|---|
+| Through OpenADR | 29 ms | 85 ms |
+| Direct API, at the same time | 9 ms | 24 ms |
 
 ## Rejected
 

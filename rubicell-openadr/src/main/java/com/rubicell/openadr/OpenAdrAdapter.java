@@ -14,12 +14,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running OpenADR client. It stores nothing, so any number of instances may run or be killed. */
 public final class OpenAdrAdapter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenAdrAdapter.class);
+
+  /** Each poll may open a connection, and an api node allows an identity only 256. */
+  private static final int MAX_CONCURRENT_POLL_COUNT = 32;
 
   private final AdapterConfiguration configuration;
   private final VtnClient server;
@@ -65,7 +69,9 @@ public final class OpenAdrAdapter implements AutoCloseable {
                     registry::scrape));
     operatorClient.connect();
     LOG.info("following {} targets at {}", workers.size(), configuration.serverUrl());
-    workers.forEach(worker -> threads.add(Thread.startVirtualThread(worker::followEvents)));
+    var pollPermits = new Semaphore(MAX_CONCURRENT_POLL_COUNT, true);
+    workers.forEach(
+        worker -> threads.add(Thread.startVirtualThread(() -> worker.followEvents(pollPermits))));
     configuration
         .webhookUrl()
         .ifPresent(url -> threads.add(Thread.startVirtualThread(() -> maintainSubscription(url))));

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,11 +65,14 @@ final class TargetWorker {
     }
   }
 
-  /** Runs until the thread is interrupted. */
-  void followEvents() {
+  /** Runs until the thread is interrupted, and holds one of {@code pollPermits} during a poll. */
+  void followEvents(Semaphore pollPermits) {
+    long intervalMillis = configuration.pollInterval().toMillis();
+    // A random first delay spreads the targets' polls over the interval.
+    long delayMillis = ThreadLocalRandom.current().nextLong(intervalMillis);
     try {
-      while (true) {
-        Duration delay = configuration.pollInterval();
+      for (; ; delayMillis = intervalMillis) {
+        pollPermits.acquire();
         try {
           synchronizeTarget();
         } catch (IOException | RuntimeException e) {
@@ -81,10 +84,12 @@ final class TargetWorker {
               target.name(),
               e instanceof IOException ? e.getMessage() : e.toString());
           // The first retries are fast, and then the delay grows with the outage.
-          long outageMillis = (System.nanoTime() - lastSuccessNanos) / 1_000_000 - delay.toMillis();
-          delay = Duration.ofMillis(Math.clamp(outageMillis, 500, delay.toMillis()));
+          long outageMillis = (System.nanoTime() - lastSuccessNanos) / 1_000_000 - intervalMillis;
+          delayMillis = Math.clamp(outageMillis, 500, intervalMillis);
+        } finally {
+          pollPermits.release();
         }
-        var _ = notifications.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = notifications.tryAcquire(delayMillis, TimeUnit.MILLISECONDS);
         notifications.drainPermits();
       }
     } catch (InterruptedException _) {

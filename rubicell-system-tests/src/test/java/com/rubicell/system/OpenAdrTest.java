@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.rubicell.client.operator.InstructionStatus;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.client.operator.RestrictionClient;
@@ -119,6 +120,16 @@ class OpenAdrTest {
 
     putSetpoint("active", "south", 1, start, 1200, "-1");
     waitUntil("the event is booked", () -> operator.fetchSchedule("south").size() == 1);
+    String firstId = operator.fetchSchedule("south").getFirst().instructionId();
+    putSetpoint("active", "south", 1, start, 1200, "-2");
+    waitUntil(
+        "the changed event is booked",
+        () ->
+            operator.fetchSchedule("south").stream()
+                .anyMatch(span -> span.profile().getFirst().powerWatts() == 2000));
+    assertEquals(
+        Optional.of(InstructionStatus.State.SUPERSEDED),
+        operator.fetchStatus(firstId).flatMap(InstructionStatus::findState));
     TestCluster.submitUntilFinal(
         operator, OperatorInstruction.createCease("stop", Instant.now(), List.of("south")));
     waitForSchedule("south", start);

@@ -51,6 +51,7 @@ interface RegionStatus {
   instructed_w: number;
   shortfall_w: number;
   metered_w: number;
+  released_w: number;
 }
 
 type DeliveryState =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.protocol.NodeId;
 import java.io.IOException;
@@ -43,7 +44,8 @@ final class ConsoleFieldTest {
                     "home-%d,%s,5000,5000,13500,9000,0\n"
                         .formatted(number, number < 50 ? "north" : LONG_REGION_ID))
             .collect(Collectors.joining()),
-        "--battery-parameters=dead_time_s=10..12");
+        "--battery-parameters=dead_time_s=10..12",
+        "--household-model=field");
   }
 
   @AfterAll
@@ -77,8 +79,10 @@ final class ConsoleFieldTest {
     browser.waitForText(
         "dialog .warning", "\\b(\\d+) of \\1 .*confirmed the stop.* kW is still metered in north");
     browser.waitForText("dialog .success", "confirmed the stop");
-    assertEquals(
-        0, fixture.apiClient.getJson("/v1/regions").requiredAt("/regions/0/metered_w").asLong());
+    JsonNode region = fixture.apiClient.getJson("/v1/regions").requiredAt("/regions/0");
+    long homeWatts = region.required("released_w").asLong();
+    assertTrue(Math.abs(homeWatts) > 4000, region::toString);
+    assertEquals((double) homeWatts, region.required("metered_w").asDouble(), 4000);
   }
 
   @Test

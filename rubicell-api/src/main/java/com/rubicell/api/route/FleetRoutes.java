@@ -350,6 +350,7 @@ public final class FleetRoutes {
           .put("shortfall_w", region.shortfallWatts())
           .put("excess_w", region.excessWatts())
           .put("metered_w", region.meteredWatts())
+          .put("released_w", region.releasedWatts())
           .put("reporting_count", region.reportingCount())
           .set("delivery", OutcomeFormatter.formatDelivery(region.delivery()));
     }

@@ -2,6 +2,7 @@
 
 import { countSetpoints } from "./delivery.js";
 import { formatCount, formatIds, formatPower, sumValues } from "./format.js";
+import { isSilent } from "./regions.js";
 
 /** @typedef {["success" | "warning" | "error", string]} State */
 
@@ -64,12 +65,16 @@ export class CeaseProgress {
     );
     const flowingRegions = regions.filter(isFlowing);
     if (flowingRegions.length > 0) {
-      const watts = sumValues(flowingRegions, (region) => Math.abs(region.metered_w));
+      const watts = sumValues(flowingRegions, computeUnstoppedWatts);
       const ids = formatIds(flowingRegions.map((region) => region.region_id));
       return [
         severity === "error" ? "error" : "warning",
         `${text} ${formatPower(watts)} is still metered in ${ids}.`,
       ];
+    }
+    const silentIds = regions.filter(isSilent).map((region) => region.region_id);
+    if (severity === "success" && silentIds.length > 0) {
+      return ["warning", `${text} There are no readings from ${formatIds(silentIds)}.`];
     }
     if (severity !== "success") {
       return [severity, text];
@@ -131,10 +136,20 @@ export class CeaseProgress {
   }
 }
 
+/**
+ * Released batteries serve their homes. The output of a battery that ignores its setpoints counts
+ * as released too, so the whole output is suspect if there are enough of those.
+ * @param {RegionStatus} region
+ */
+function computeUnstoppedWatts(region) {
+  const hasFailures = region.not_delivering_count > IDLE_SHARE_OF_CAPACITY * region.battery_count;
+  return Math.abs(region.metered_w - (hasFailures ? 0 : region.released_w));
+}
+
 /** @param {RegionStatus} region */
 function isFlowing(region) {
   const capacityWatts = Math.max(region.export_capacity_w, region.import_capacity_w);
   return (
-    Math.abs(region.metered_w) > Math.max(MIN_IDLE_WATTS, IDLE_SHARE_OF_CAPACITY * capacityWatts)
+    computeUnstoppedWatts(region) > Math.max(MIN_IDLE_WATTS, IDLE_SHARE_OF_CAPACITY * capacityWatts)
   );
 }

@@ -8,7 +8,7 @@ let nextSequence = 0;
 const TIMEOUT_MILLIS = 10_000;
 
 const EXPLANATION =
-  "The batteries go to 0 W. Every instruction and booking here ends, and none resumes. " +
+  "The batteries stop, and return to serving their homes. Every instruction and booking here ends, and none resumes. " +
   "It is journaled with your name. A later instruction dispatches the batteries again.";
 
 /**

@@ -70,9 +70,10 @@ export function isSilent(region) {
   return region.reporting_count === 0 && region.battery_count > 0;
 }
 
-/** @param {RegionStatus} region */
+/** Without an instruction, the homes' output is no error. @param {RegionStatus} region */
 function computeErrorWatts(region) {
-  return isSilent(region) ? undefined : region.metered_w - region.instructed_w;
+  const expectedWatts = region.instruction_index ? region.instructed_w : region.released_w;
+  return isSilent(region) ? undefined : region.metered_w - expectedWatts;
 }
 
 /** @param {RegionStatus} region @param {number} watts */
@@ -183,7 +184,7 @@ export function createRegionMetrics(regions) {
     regions.length > 0 ? formatValue(sumValues(regions, getValue)) : "–";
   const coverage = `${formatSum((region) => region.reporting_count)} of ${formatSum((region) => region.battery_count)} reporting`;
   const error = formatSum(
-    (region) => region.metered_w - region.instructed_w,
+    (region) => computeErrorWatts(region) ?? 0,
     (watts) => formatDifference(watts, formatPower),
   );
   const levelWatts = sumValues(regions, (region) => Math.abs(region.instructed_w));

@@ -114,7 +114,9 @@ final class ApiConnectionTest {
   @Test
   void replacesAConnectionThatStopsAnswering() throws Exception {
     postByte(1).get();
-    acceptedChannels.take().pipeline().addFirst(new InputDiscarder());
+    Channel channel = acceptedChannels.take();
+    // A handler that another thread adds is skipped until the event loop has activated it.
+    channel.eventLoop().submit(() -> channel.pipeline().addFirst(new InputDiscarder())).sync();
 
     assertEquals(IOException.class, getFailure(postByte(2)).getClass());
     assertEquals(202, postByte(3).get().status());

@@ -454,6 +454,7 @@ public final class QueryProcessor {
         shortfallWatts,
         errorWatts + shortfallWatts,
         telemetry.meteredWatts(),
+        telemetry.output().homes().releasedWatts(),
         telemetry.reportingBatteryCount(),
         delivery.countLatestSetpoints(regionIndex));
   }

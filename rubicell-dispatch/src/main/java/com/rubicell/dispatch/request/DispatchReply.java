@@ -163,6 +163,7 @@ public sealed interface DispatchReply
    * @param shortfallWatts the part of {@code instructedWatts} that is not being delivered
    * @param excessWatts the output beyond {@code instructedWatts}, or against it
    * @param meteredWatts the sum of the latest readings of {@code reportingCount} batteries
+   * @param releasedWatts the part of {@code meteredWatts} that no setpoint asks for
    * @param delivery the outcomes of the region's latest setpoints, one for each battery
    */
   record RegionStatus(
@@ -181,6 +182,7 @@ public sealed interface DispatchReply
       long shortfallWatts,
       @Since(6) long excessWatts,
       long meteredWatts,
+      @Since(6) long releasedWatts,
       int reportingCount,
       @Since(6) DeliveryCounts delivery) {
     public int countBatteries() {

@@ -77,6 +77,38 @@ public final class SyntheticFleet {
 
   /** Journals the period's instructions, and returns its readings for the caller to journal. */
   public List<Batch> simulatePeriod(long period) {
+    writeBaselines(period);
+    List<PlannedInstruction> plans = planInstructions();
+    var levelsBySecond = new Level[periodSeconds][];
+    Arrays.setAll(levelsBySecond, second -> writeInstructions(period, second, plans));
+    return encodeBatches(0, Math.ceilDiv(periodSeconds * 1000, BATCH_MILLIS), levelsBySecond);
+  }
+
+  /**
+   * Journals a period's instructions and readings in the order of time, and holds only two seconds
+   * of them in memory. It calls {@code listener} after each two.
+   */
+  public void streamPeriod(long period, Runnable listener) {
+    writeBaselines(period);
+    List<PlannedInstruction> plans = planInstructions();
+    var levelsBySecond = new Level[periodSeconds][];
+    for (int second = 0; second < periodSeconds; second += 2) {
+      // The last batch has some readings of the following second.
+      for (int offset = second == 0 ? 0 : second + 1;
+          offset < Math.min(periodSeconds, second + 3);
+          offset++) {
+        levelsBySecond[offset] = writeInstructions(period, offset, plans);
+      }
+      int firstBatch = second * 1000 / BATCH_MILLIS;
+      for (Batch batch :
+          encodeBatches(firstBatch, firstBatch + 2000 / BATCH_MILLIS, levelsBySecond)) {
+        journals.appendReadings(batch.shard(), period, batch.payload());
+      }
+      listener.run();
+    }
+  }
+
+  private void writeBaselines(long period) {
     long startSecond = period * periodSeconds;
     journals.appendEntry(
         new MeasuredBaseline(
@@ -85,20 +117,23 @@ public final class SyntheticFleet {
             IntStream.range(0, REGION_COUNT)
                 .mapToObj(region -> new Measurement(region, 0, startSecond - 12, startSecond - 2))
                 .toList()));
-    Level[][] levelsBySecond = writeInstructions(period);
-    int batchCount = Math.ceilDiv(periodSeconds * 1000, BATCH_MILLIS) * shardCount;
-    long[] seeds = random.longs(batchCount).toArray();
-    return IntStream.range(0, batchCount)
+  }
+
+  private List<Batch> encodeBatches(int firstBatch, int endBatch, Level[][] levelsBySecond) {
+    long[] seeds = random.longs((long) (endBatch - firstBatch) * shardCount).toArray();
+    return IntStream.range(0, seeds.length)
         .parallel()
         .mapToObj(
             i ->
                 encodeBatch(
-                    i % shardCount, i / shardCount * BATCH_MILLIS, levelsBySecond, seeds[i]))
+                    i % shardCount,
+                    (firstBatch + i / shardCount) * BATCH_MILLIS,
+                    levelsBySecond,
+                    seeds[i]))
         .toList();
   }
 
-  /** Returns, by second and region, the last instruction and the mean power. */
-  private Level[][] writeInstructions(long period) {
+  private List<PlannedInstruction> planInstructions() {
     var plans = new ArrayList<PlannedInstruction>();
     for (int millis = 0; millis < periodSeconds * 1000; millis += INSTRUCTION_INTERVAL_MILLIS) {
       int draw = random.nextInt(100);
@@ -106,33 +141,38 @@ public final class SyntheticFleet {
       int[] regions = random.ints(0, REGION_COUNT).distinct().limit(regionCount).sorted().toArray();
       plans.add(new PlannedInstruction(random.nextInt(-800, 801), regions));
     }
-    List<List<RegionSplit>> splits = plans.parallelStream().map(this::splitInstruction).toList();
-    var levelsBySecond = new Level[periodSeconds][REGION_COUNT];
-    int next = 0;
-    for (int second = 0; second < periodSeconds; second++) {
-      int[] meanPermille = Arrays.stream(currentLevels).mapToInt(Level::permille).toArray();
-      for (; next * INSTRUCTION_INTERVAL_MILLIS < (second + 1) * 1000; next++) {
-        int millis = next * INSTRUCTION_INTERVAL_MILLIS;
-        PlannedInstruction plan = plans.get(next);
-        journals.advanceTime(journals.getPeriodStartMillis(period) + millis);
-        long index =
-            journals.appendInstruction(
-                "i-" + period + "-" + next,
-                random.nextLong(-5_000_000, 40_000_000),
-                journals.getTimeMillis(),
-                new int[] {0, random.nextInt(60, 900) * 1000},
-                splits.get(next));
-        for (int region : plan.regions()) {
-          meanPermille[region] +=
-              (plan.permille() - currentLevels[region].permille()) * (1000 - millis % 1000) / 1000;
-          currentLevels[region] = new Level(index, plan.permille());
-        }
+    return plans;
+  }
+
+  /** Journals one second's instructions, and returns each region's last one and mean power. */
+  private Level[] writeInstructions(long period, int second, List<PlannedInstruction> plans) {
+    int first = Math.ceilDiv(second * 1000, INSTRUCTION_INTERVAL_MILLIS);
+    int end = Math.ceilDiv((second + 1) * 1000, INSTRUCTION_INTERVAL_MILLIS);
+    List<List<RegionSplit>> splits =
+        plans.subList(first, end).parallelStream().map(this::splitInstruction).toList();
+    int[] meanPermille = Arrays.stream(currentLevels).mapToInt(Level::permille).toArray();
+    for (int next = first; next < end; next++) {
+      int millis = next * INSTRUCTION_INTERVAL_MILLIS;
+      PlannedInstruction plan = plans.get(next);
+      journals.advanceTime(journals.getPeriodStartMillis(period) + millis);
+      long index =
+          journals.appendInstruction(
+              "i-" + period + "-" + next,
+              random.nextLong(-5_000_000, 40_000_000),
+              journals.getTimeMillis(),
+              new int[] {0, random.nextInt(60, 900) * 1000},
+              splits.get(next - first));
+      for (int region : plan.regions()) {
+        meanPermille[region] +=
+            (plan.permille() - currentLevels[region].permille()) * (1000 - millis % 1000) / 1000;
+        currentLevels[region] = new Level(index, plan.permille());
       }
-      Arrays.setAll(
-          levelsBySecond[second],
-          region -> new Level(currentLevels[region].instructionIndex(), meanPermille[region]));
     }
-    return levelsBySecond;
+    var levels = new Level[REGION_COUNT];
+    Arrays.setAll(
+        levels,
+        region -> new Level(currentLevels[region].instructionIndex(), meanPermille[region]));
+    return levels;
   }
 
   private List<RegionSplit> splitInstruction(PlannedInstruction plan) {

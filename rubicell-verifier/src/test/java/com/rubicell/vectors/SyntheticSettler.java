@@ -1,5 +1,10 @@
 package com.rubicell.vectors;
 
+import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settlement.period.BatteryTotalsCsv;
+import java.nio.file.Files;
+
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
@@ -16,11 +21,13 @@ import java.util.List;
 
 /** A settler's production store and replay, driven synchronously and signing with example keys. */
 public final class SyntheticSettler {
+  private final Path storeDirectory;
   private final RangeSpool spool;
   private final StoreSettlement settlement;
   private final List<MerkleFrontier> treeBySeal = new ArrayList<>(List.of(MerkleFrontier.EMPTY));
 
   public SyntheticSettler(Path storeDirectory, int threadCount) throws IOException {
+    this.storeDirectory = storeDirectory;
     spool = new RangeSpool(storeDirectory, 0, List.of());
     settlement = new StoreSettlement(storeDirectory, storeDirectory::resolve, threadCount);
   }
@@ -56,11 +63,31 @@ public final class SyntheticSettler {
     return statements;
   }
 
+  /** As {@link #writeBundle}, but with links to the store's files, for revision 0. */
+  public Path linkBundle(SettledStatement statement, Path parentDirectory) throws IOException {
+    StatementClaim claim = statement.claim();
+    Path directory = parentDirectory.resolve(claim.period() + "-r0");
+    for (String path : settlement.listJournalPaths(claim.sealNumber(), claim.period())) {
+      Files.createDirectories(directory.resolve(path).getParent());
+      Files.createLink(directory.resolve(path), storeDirectory.resolve(path));
+    }
+    for (String name : List.of(Statement.FILE_NAME, BatteryTotalsCsv.FILE_NAME)) {
+      Files.createLink(
+          directory.resolve(name),
+          storeDirectory.resolve(SealFiles.getRevisionPath(claim.sealNumber(), claim.period(), name)));
+    }
+    return signBundle(directory, claim);
+  }
+
   /** Writes the signed bundle {@code <period>-r<revision>} and returns its path. */
   public Path writeBundle(SettledStatement statement, Path parentDirectory) throws IOException {
     StatementClaim claim = statement.claim();
     Path directory = parentDirectory.resolve(claim.period() + "-r" + claim.revision());
     settlement.writeBundleFiles(claim.sealNumber(), claim.period(), directory);
+    return signBundle(directory, claim);
+  }
+
+  private Path signBundle(Path directory, StatementClaim claim) throws IOException {
     int sealNumber = Math.toIntExact(claim.sealNumber());
     BundleSigner.signBundle(
         directory, claim, treeBySeal.get(sealNumber - 1), treeBySeal.get(sealNumber));

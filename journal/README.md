@@ -75,6 +75,7 @@ named `collected-*` hold the smaller ones of an area.
 - [A fork between two audits](forks-between-audits.md)
 - [A second verifier from the specification alone](second-verifier.md)
 - [The speed and size of a full period](verify-speed.md)
+- [One whole period of 2,000,000 batteries](whole-period.md)
 - [Answering a household](household-queries.md)
 - [Paying against a baseline, with readings missing](baseline-rule.md)
 - [The baseline of a region for which none was imported](measured-baseline.md)

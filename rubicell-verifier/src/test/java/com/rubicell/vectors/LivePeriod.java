@@ -1,13 +1,13 @@
 package com.rubicell.vectors;
 
-import java.io.IOException;
-import java.nio.file.Path;
+import static com.rubicell.vectors.WorkedExamples.PERIOD;
+
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.settlement.Ruleset;
-import java.io.UncheckedIOException;
 import com.rubicell.verifier.replay.SettledStatement;
-
-import static com.rubicell.vectors.WorkedExamples.PERIOD;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 
 /**
  * Settles one stress period as a running settler does: it replays the entries as they arrive, and
@@ -32,17 +32,20 @@ public final class LivePeriod {
     }
     Path directory = Path.of(arguments[0]);
     BundleSigner.writeTrustFile(directory);
-    new LivePeriod(directory.resolve("store")).settlePeriod(directory, Integer.parseInt(arguments[1]));
+    new LivePeriod(directory.resolve("store"))
+        .settlePeriod(directory, Integer.parseInt(arguments[1]));
   }
 
   private void settlePeriod(Path directory, int batteryCount) throws IOException {
     int shardCount = Math.max(2, Math.ceilDiv(batteryCount, BATTERIES_PER_SHARD));
     var journals =
         new SyntheticJournals(
-            new Genesis(BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, shardCount),
+            new Genesis(
+                BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, shardCount),
             Ruleset.createDefault(Ruleset.LATEST_ALGORITHM_VERSION, 60),
             settler::appendEntry);
-    new SyntheticFleet(journals, PERIOD_SECONDS, batteryCount, 1).streamPeriod(PERIOD, this::replayEntries);
+    new SyntheticFleet(journals, PERIOD_SECONDS, batteryCount, 1)
+        .streamPeriod(PERIOD, this::replayEntries);
     journals.sealPeriods(PERIOD);
     long startNanos = System.nanoTime();
     SettledStatement settled = settler.settleNewSeals().getFirst();

@@ -1,13 +1,11 @@
 package com.rubicell.vectors;
 
-import com.rubicell.verifier.bundle.SealFiles;
-import com.rubicell.settlement.statement.Statement;
-import com.rubicell.settlement.period.BatteryTotalsCsv;
-import java.nio.file.Files;
-
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
+import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;
@@ -15,6 +13,7 @@ import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.trust.DispatchTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +73,8 @@ public final class SyntheticSettler {
     for (String name : List.of(Statement.FILE_NAME, BatteryTotalsCsv.FILE_NAME)) {
       Files.createLink(
           directory.resolve(name),
-          storeDirectory.resolve(SealFiles.getRevisionPath(claim.sealNumber(), claim.period(), name)));
+          storeDirectory.resolve(
+              SealFiles.getRevisionPath(claim.sealNumber(), claim.period(), name)));
     }
     return signBundle(directory, claim);
   }

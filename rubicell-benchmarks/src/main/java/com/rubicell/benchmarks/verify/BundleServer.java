@@ -1,26 +1,26 @@
 package com.rubicell.benchmarks.verify;
 
-import java.util.TreeMap;
-import com.rubicell.settler.query.QueryServer;
-import com.rubicell.settlement.statement.Statement;
-import com.rubicell.settler.query.PublishedContent;
-import java.io.IOException;
-import java.util.Map;
-import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.dispatch.StatementDigest;
-import java.util.List;
-import java.nio.file.Files;
-import com.rubicell.transport.NodeContext;
-import java.nio.file.Path;
-import com.rubicell.protocol.Digest;
-import com.rubicell.model.statement.StatementSummary;
-import java.time.Duration;
-import java.util.Optional;
-import com.rubicell.settler.archive.StoredFile;
-import com.rubicell.settler.archive.FileCache;
-import java.util.stream.Stream;
-import com.rubicell.settler.query.SettlerAnswer;
+import com.rubicell.model.statement.BundleListing;
 import com.rubicell.model.statement.StatementPage;
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Digest;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.settler.archive.FileCache;
+import com.rubicell.settler.archive.StoredFile;
+import com.rubicell.settler.query.PublishedContent;
+import com.rubicell.settler.query.QueryServer;
+import com.rubicell.settler.query.SettlerAnswer;
+import com.rubicell.transport.NodeContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Takes the place of a cluster's only settler, and publishes one bundle directory through the
@@ -35,8 +35,12 @@ public final class BundleServer implements PublishedContent {
   private BundleServer(Path bundleDirectory) throws IOException {
     cache =
         new FileCache(
-            bundleDirectory, _ -> Optional.empty(), _ -> Optional.empty(), (_, _) -> {}, System::nanoTime);
-    try (Stream<Path> files = Files.walk(bundleDirectory)) {
+            bundleDirectory,
+            _ -> Optional.empty(),
+            _ -> Optional.empty(),
+            (_, _) -> {},
+            System::nanoTime);
+    try (Stream<Path> files = Files.walk(bundleDirectory).sorted()) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         String path = bundleDirectory.relativize(file).toString();
         fileByPath.put(path, StoredFile.describeStream(path, Files.newInputStream(file)));
@@ -65,7 +69,8 @@ public final class BundleServer implements PublishedContent {
     try (var node = new NodeContext(Path.of(arguments[0]), Throwable::printStackTrace)) {
       node.start(
           context ->
-              QueryServer.startServer(context.getEnvironment(), content, Thread::startVirtualThread));
+              QueryServer.startServer(
+                  context.getEnvironment(), content, Thread::startVirtualThread));
       System.out.println("Serving " + content.summary.formatBundleName());
       Thread.sleep(Duration.ofHours(1));
     }

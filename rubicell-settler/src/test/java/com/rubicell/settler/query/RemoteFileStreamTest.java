@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RemoteFileStreamTest {
   private static final int CHUNK_BYTES = SettlerQuery.MAX_CHUNK_BYTES;
@@ -36,6 +37,27 @@ final class RemoteFileStreamTest {
         Math.min(expectedRequestCount, 1 + RemoteFileStream.READ_AHEAD_CHUNK_COUNT), requestCount);
     assertArrayEquals(copyRange(offset, maxLength), input.readAllBytes());
     assertEquals(expectedRequestCount, requestCount);
+  }
+
+  /** The dispatch payloads of one period of 2,000,000 batteries take 2.7 GB. */
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 31, 1L << 32})
+  void readsAcrossAnOffsetThatOverflowsAnInt(long boundary) throws IOException {
+    new SplittableRandom(1).nextBytes(content);
+    long startOffset = boundary - 2L * CHUNK_BYTES - 3;
+    RemoteFileStream input =
+        RemoteFileStream.openStream(
+                "file",
+                startOffset,
+                Long.MAX_VALUE,
+                offset ->
+                    () ->
+                        Optional.of(
+                            new SettlerAnswer.Chunk(
+                                startOffset + content.length,
+                                copyRange(offset - startOffset, CHUNK_BYTES))))
+            .orElseThrow();
+    assertArrayEquals(content, input.readAllBytes());
   }
 
   @Test

@@ -38,3 +38,26 @@ Whether 50 ms is reachable with simulators on their own CPUs is not known.
 At 2,000,000 batteries the split fell from 1.3 ms an instruction to about 0.7, and is 18% of the leader thread's samples. The rest of that profile is flat.
 **The acknowledgement's median did not improve:** 18 ms, against 9 under pro rata. So the split was not its main cause. The compilers used half as much time as that thread.
 Two runs with a profiler attached had commit stalls of 0.9 and 1.2 s, which were not traced.
+
+## The floor with reversals and irregular bursts
+
+`DeliveryBenchmark` ran 7,200 connections for 100 s with reversals, in simulated time, so no task took any. Irregular bursts have 10 to 60 instructions in 20 to
+400 ms, at independent times. Each cell is the p99 in ms of acknowledgements and of delivery, for one seed. Plain `stress` had 3 and 180.
+
+| Variant | Irregular, skew 1 | The same at utilization 0.6 | Irregular at 0.8 | Poisson at 0.6 |
+|---|---|---|---|---|
+| **Unchanged** | 88, 231 | 105, 238 | 180, 266 | 97, 170 |
+| A first attempt's window has 1.5 times the excess, not 2.5 | 79, 233 | 95, 243 | 173, 283 | 89, 183 |
+| The hold lasts up to 300 ms | 77, 279 | 100, 313 | 168, 340 | 97, 170 |
+| Windows over 86 ms also wait for four mean gaps | 87, 232 | 105, 240 | 180, 267 | 94, 254 |
+| Six gaps, and up to 400 ms | 72, 331 | 92, 365 | 118, 406 | 96, 449 |
+
+In the first two traces, the slowest 1.5% each waited for one setpoint among dozens or hundreds, sent up to 34 ms earlier, and none for a resend. Nearly all waited for its
+whole window, because with 1.3% of packets late some answer always is. Their floor, the rest of the longest round trip in flight, was mostly 45 to 85 ms, about 40 ms less.
+
+Nothing was adopted. A longer hold costs delivery 2 to 15 ms for each millisecond that it gains. The shorter window gains about 9 ms, but only because this model
+leaves the margin of 12 ms unused, and a loaded gateway uses it. So up to a utilization of 0.6 the protocol allows the target of 110 ms, with little to spare, and the rest of a
+real run's p99 is the gateways' queueing. At 0.8 the split needs links whose window exceeds the target.
+
+A temporary model gave each socket read and write a simulated cost. With reports alone taking a quarter of the thread, the first two traces had 90, 249 and 114, 392. Near saturation, its
+results depended on how it interleaved reads and writes, so it could not rank policies there.

@@ -46,6 +46,17 @@ It is not a pure flow problem, because an import needs room for its losses: a fu
 The result is therefore not proved optimal, but each row is stepped through its shares, so it is always feasible. A pure network would oversell batteries that lose under 10%, or undersell by a tenth of the stored energy.
 With 70 to 100 models, 72 offers were at least 91%. A re-split plans again from the estimated energies, gives each group of batteries its share, and orders by time to go within the group.
 
+**One limit of steps for all plans of an offer.** Newton's method starts at the power limit, where most flows are short and every repair fails. With a limit for each plan only, one offer took up to 200 ms of the node thread.
+These are 48 blocks, booked in random order at up to their offers, on 12 models (as in `OfferCostTest`). Each cell is the sum of the offers in MW, and the number that were 0:
+
+| Limit | Most steps of 7 ns | C-rates within a factor of 3, reversing every 4 hours; every hour | A factor of 64 |
+|---|---|---|---|
+| None | 24,000,000 | 566, 3; 1,042, 1 | 616, 0; 964, 0 |
+| 400,000 for exchanges, and then time to go alone (chosen) | 2,300,000 | 562, 6; 996, 4 | 508, 8; 483, 25 |
+| Also ending a plan at its first shortage | 1,500,000 | 488, 17; 996, 4 | 492, 13; 636, 19 |
+
+The last also put 2 of 2,395 offers for six blocks under 90%. Starting each plan from the previous one's shares, or searching on a worker, should recover the rest; neither was tried.
+
 **Newton's method for an offer.** In one direction each joule too many is a joule missing, so one step from the power limit is exact. It replaced a bisection of about 20 projections. After exchanges the slope can exceed 1, and up to six more projections shorten the last step.
 
 **The order only when it is needed.** It changes most setpoints, which the usual split avoids. The leader deducts two minutes of the worst split, and orders a re-split only if something is then missing.

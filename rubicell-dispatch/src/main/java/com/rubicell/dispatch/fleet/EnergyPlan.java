@@ -16,9 +16,12 @@ public final class EnergyPlan {
   private final ShareTable table;
   private final long maxStepCount;
   private final long[] unreservedJoules;
+  private long divisionStepCount;
   private boolean hasExchange;
 
-  /** After {@code maxStepCount} steps of about 3 ns, it divides by time to go alone. */
+  /**
+   * After {@code maxStepCount} steps of about 7 ns for exchanges, it divides by time to go alone.
+   */
   public EnergyPlan(UsableEnergy initialEnergy, List<Flow> flows, long maxStepCount) {
     this.maxStepCount = maxStepCount;
     table = new ShareTable(initialEnergy, flows);
@@ -28,6 +31,7 @@ public final class EnergyPlan {
       Flow flow = flows.get(index);
       reverses |= flow.isBaseline() || flow.direction() != flows.getFirst().direction();
       table.addNextFlow();
+      divisionStepCount += 60 + 3L * table.getRowCount();
       if (reverses && canImprove(index, flow.excessJoules())) {
         reduceShortage(index, flow.excessJoules());
       }
@@ -56,8 +60,12 @@ public final class EnergyPlan {
     return hasExchange;
   }
 
-  public long getStepCount() {
+  public long getExchangeStepCount() {
     return table.getStepCount();
+  }
+
+  public long getStepCount() {
+    return divisionStepCount + table.getStepCount();
   }
 
   private boolean canImprove(int index, long allowedJoules) {

@@ -80,7 +80,6 @@ final class ShareTable {
       missingJoules[flowCount] = flow.joules() - Proportions.sumValues(shares[flowCount]);
     }
     reservedJoules[flowCount++] = NO_JOULES;
-    stepCount += 60 + 3L * getRowCount();
   }
 
   /** Reserves the excess of the last flow, and returns the part for which there is no energy. */

@@ -37,8 +37,14 @@ import org.jspecify.annotations.Nullable;
 public final class EnergyProjection {
   private static final long JOULES_PER_WATT_HOUR = 3600;
 
-  /** About 3 ms. Beyond it, a schedule that reverses may seem to lack more energy than it does. */
-  private static final long MAX_PLAN_STEP_COUNT = 1_000_000;
+  /**
+   * About 3 ms of exchanges, for the schedule and for all plans of one question. Beyond it, a
+   * schedule that reverses may seem to lack more energy than it does.
+   */
+  private static final long MAX_EXCHANGE_STEP_COUNT = 400_000;
+
+  /** A decision about many regions shares the steps of this many. */
+  private static final int MAX_UNLIMITED_REGION_COUNT = 40;
 
   private static final int BISECTION_COUNT = 6;
 
@@ -60,6 +66,10 @@ public final class EnergyProjection {
   private final int arrivingEnd;
   private @Nullable Outcome scheduledOutcome;
   private long stepCount;
+  private long maxExchangeStepCount = MAX_EXCHANGE_STEP_COUNT;
+
+  /** What the present question may still spend on exchanges. */
+  private long remainingStepCount;
 
   /**
    * What each level lacks.
@@ -67,7 +77,8 @@ public final class EnergyProjection {
    * @param missingJoules the energy that it will not move
    * @param unreservedJoules the part of that which it would also lack without power limits
    */
-  private record Outcome(long[] missingJoules, long[] unreservedJoules, boolean hasExchange) {
+  private record Outcome(
+      long[] missingJoules, long[] unreservedJoules, boolean hasExchange, long exchangeStepCount) {
     long sumMissingJoules() {
       return Arrays.stream(missingJoules).sum();
     }
@@ -81,7 +92,7 @@ public final class EnergyProjection {
               Math.max(
                   Math.max(0, missingJoules[i] - allowed.missingJoules[i]),
                   unreservedJoules[i] - allowed.unreservedJoules[i]));
-      return new Outcome(joules, new long[joules.length], hasExchange);
+      return new Outcome(joules, new long[joules.length], hasExchange, exchangeStepCount);
     }
   }
 
@@ -125,9 +136,17 @@ public final class EnergyProjection {
             deductAnySplit(presentEnergy, sourceIndex, transferMillis, sourceRows));
   }
 
+  /** Call it first if one task projects {@code regionCount} regions. */
+  public void shareStepLimit(int regionCount) {
+    maxExchangeStepCount =
+        MAX_EXCHANGE_STEP_COUNT
+            * MAX_UNLIMITED_REGION_COUNT
+            / Math.max(MAX_UNLIMITED_REGION_COUNT, regionCount);
+  }
+
   /** Returns the work so far, in steps of about 60 ns. */
   public long getStepCount() {
-    return stepCount / 20;
+    return stepCount / 10;
   }
 
   /** Returns the energy that each of the region's scheduled levels lacks. */
@@ -142,7 +161,7 @@ public final class EnergyProjection {
    * with what each would then lack.
    */
   public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels) {
-    Outcome outcome = computeOutcome(presentEnergy, newLevels, MAX_PLAN_STEP_COUNT);
+    Outcome outcome = computeOutcome(presentEnergy, newLevels, maxExchangeStepCount);
     List<EnergyDeficit> deficits = new ArrayList<>();
     if (outcome.sumMissingJoules() > 0) {
       Outcome increase = outcome.computeIncrease(mapScheduledOutcome(newLevels));
@@ -176,10 +195,22 @@ public final class EnergyProjection {
           List<Level> levels =
               schedule.previewInsertion(
                   Level.createCandidate(regionIndex, profile, span), cutEndMillis, timeMillis);
-          return computeOutcome(presentEnergy, levels, MAX_PLAN_STEP_COUNT)
-              .computeIncrease(mapScheduledOutcome(levels));
+          Outcome outcome = computeOutcome(presentEnergy, levels, remainingStepCount);
+          remainingStepCount -= outcome.exchangeStepCount();
+          return outcome.computeIncrease(mapScheduledOutcome(levels));
         };
-    long watts = presentEnergy.sumLimitWatts(direction, selectRows(span));
+    long limitWatts = presentEnergy.sumLimitWatts(direction, selectRows(span));
+    remainingStepCount = maxExchangeStepCount;
+    long watts = searchWatts(increaseSource, limitWatts, fullPowerMillis);
+    // A truncated plan overstates the shortage, and so Newton's step.
+    return remainingStepCount > 0
+        ? watts
+        : Math.max(watts, searchWatts(increaseSource, limitWatts, fullPowerMillis));
+  }
+
+  private static long searchWatts(
+      LongFunction<Outcome> increaseSource, long limitWatts, int fullPowerMillis) {
+    long watts = limitWatts;
     long upperWatts = watts;
     for (int iteration = 0; watts > 0; iteration++) {
       Outcome increase = increaseSource.apply(watts);
@@ -223,7 +254,7 @@ public final class EnergyProjection {
         && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
         && flows.stream().anyMatch(flow -> flow.isBaseline() || flow.direction() != direction)
         && (getScheduledOutcome().hasExchange() || getScheduledOutcome().sumMissingJoules() > 0)) {
-      var plan = new EnergyPlan(addMargins(estimate), flows, MAX_PLAN_STEP_COUNT);
+      var plan = new EnergyPlan(addMargins(estimate), flows, maxExchangeStepCount);
       for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
         joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));
       }
@@ -279,7 +310,7 @@ public final class EnergyProjection {
   private Outcome getScheduledOutcome() {
     if (scheduledOutcome == null) {
       scheduledOutcome =
-          computeOutcome(presentEnergy, schedule.getLevels(regionIndex), MAX_PLAN_STEP_COUNT);
+          computeOutcome(presentEnergy, schedule.getLevels(regionIndex), maxExchangeStepCount);
     }
     return scheduledOutcome;
   }
@@ -288,8 +319,9 @@ public final class EnergyProjection {
   private Outcome mapScheduledOutcome(List<Level> newLevels) {
     Outcome old = getScheduledOutcome();
     List<Level> oldLevels = schedule.getLevels(regionIndex);
-    var mapped = new Outcome(new long[newLevels.size()], new long[newLevels.size()], false);
-    for (int i = 0; i < newLevels.size(); i++) {
+    var mapped = new Outcome(new long[newLevels.size()], new long[newLevels.size()], false, 0);
+    // A shortage that only the limit of steps has caused must not hide a real one.
+    for (int i = 0; i < newLevels.size() && old.exchangeStepCount() < maxExchangeStepCount; i++) {
       int oldIndex = Schedule.findPosition(oldLevels, newLevels.get(i).span().startMillis());
       if (oldIndex < oldLevels.size()
           && oldLevels.get(oldIndex).instructionIndex() == newLevels.get(i).instructionIndex()) {
@@ -304,7 +336,12 @@ public final class EnergyProjection {
     List<Flow> flows = listFlows(levels);
     var plan = new EnergyPlan(energy, flows, maxStepCount);
     stepCount += plan.getStepCount() + 60 + 3L * arrivingEnd;
-    var outcome = new Outcome(new long[levels.size()], new long[levels.size()], plan.hasExchange());
+    var outcome =
+        new Outcome(
+            new long[levels.size()],
+            new long[levels.size()],
+            plan.hasExchange(),
+            plan.getExchangeStepCount());
     for (int i = 0; i < flows.size(); i++) {
       outcome.missingJoules()[flows.get(i).levelIndex()] += plan.getMissingJoules(i);
       outcome.unreservedJoules()[flows.get(i).levelIndex()] += plan.getUnreservedJoules(i);

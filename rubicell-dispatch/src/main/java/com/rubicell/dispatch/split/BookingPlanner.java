@@ -192,6 +192,7 @@ public final class BookingPlanner {
     Span span = profile.getSpan();
     List<EnergyProjection> projections =
         Arrays.stream(regionIndexes).mapToObj(index -> getProjection(index, span)).toList();
+    projections.forEach(projection -> projection.shareStepLimit(regionIndexes.length));
     List<BatteryLimits> limits =
         Arrays.stream(regionIndexes)
             .mapToObj(index -> restrictions.getLimits(index, span))
@@ -231,6 +232,7 @@ public final class BookingPlanner {
       Map<Integer, List<Level>> newLevels, ParallelLoop loop) {
     List<EnergyProjection> projections =
         newLevels.keySet().stream().map(this::getProjection).toList();
+    projections.forEach(projection -> projection.shareStepLimit(projections.size()));
     List<List<Level>> levels = List.copyOf(newLevels.values());
     boolean isLarge = levels.stream().mapToInt(List::size).sum() > MAX_SEQUENTIAL_SPAN_COUNT;
     List<List<EnergyDeficit>> deficits =

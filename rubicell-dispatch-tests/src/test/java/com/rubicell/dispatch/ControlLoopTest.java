@@ -83,6 +83,29 @@ class ControlLoopTest {
     assertOutputHolds(9_000, 35);
   }
 
+  /** A slow ramp shows no battery's response time. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_600})
+  void coversALossSoonAfterAFirstRamp(int stepJoules) {
+    connectFleet(60);
+    for (TestInverter inverter : inverters) {
+      inverter.response = watts -> watts * 94 / 100;
+      inverter.meterStepJoules = stepJoules;
+      inverter.uncountedJoules = fixture.simulation.getRandom().nextInt(stepJoules);
+    }
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "ramp",
+            fixture.simulation.getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.empty(),
+            new int[] {0, 40_000, 300_000},
+            new long[] {0, 140_000, 140_000}));
+    fixture.runForMillis(80_000);
+    assertEquals(140_000, sumOutputWatts(), 2_800.0);
+  }
+
   @Test
   void splitsWithinDeclaredLimit() {
     connectFleet(3);

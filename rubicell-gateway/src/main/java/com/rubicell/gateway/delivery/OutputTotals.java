@@ -73,8 +73,10 @@ final class OutputTotals {
     if (monitor.isOverdue()) {
       minCommandWatts += monitor.meanCommandWatts;
       maxCommandWatts += monitor.meanCommandWatts;
-      overdueWatts += rangeWatts;
-      lateCount += rangeWatts > 0 ? 1 : 0;
+      if (rangeWatts > 0 && !monitor.isNearCommand()) {
+        overdueWatts += rangeWatts;
+        lateCount++;
+      }
     } else {
       minCommandWatts += monitor.minCommandWatts;
       maxCommandWatts += monitor.maxCommandWatts;

@@ -104,6 +104,9 @@ final class ResponseMonitor {
 
   private int maxCreditJoules;
 
+  /** The mean of the output minus the command, over about 4 readings. */
+  private int meanErrorWatts;
+
   private int limitedReadingCount;
   private long limitWatts;
   private long limitedUntilSecond;
@@ -196,6 +199,7 @@ final class ResponseMonitor {
       measureDeadTime(joules);
     }
     outputWatts = spreadMeterStep(joules);
+    meanErrorWatts += (int) (((long) outputWatts - watts - meanErrorWatts) / 4);
     if (minCommandWatts != maxCommandWatts && !isAwaitingResponse) {
       narrowRange(previousErrorWatts);
     }
@@ -233,6 +237,13 @@ final class ResponseMonitor {
     return !isResponseMeasured
         && !isAwaitingResponse
         && lastSecond - stepSecond >= USUAL_RESPONSE_SECONDS;
+  }
+
+  /** Returns whether the output differs from the command by no more than an ordinary loss. */
+  boolean isNearCommand() {
+    return Math.abs((long) meanErrorWatts)
+        <= Math.abs((long) commandWatts) / 8
+            + (hasFineMeter ? 0 : RegionOutput.JOULES_PER_WATT_HOUR / 6);
   }
 
   /** Returns whether the output has not moved in the time that most batteries need. */

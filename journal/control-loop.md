@@ -45,6 +45,9 @@ That, and no tuned time constant, is why the loop is stable at any dead time.
   this only makes the split use it last. With two of four inverters limited, the mean output is again within 1% of the level.
 - **Delayed windows have triangular weights, and the delay is weighted by power.** Neither showed a gain by itself: the mean of random levels still varies by 0.5% between seeds,
   so the limit of 0.3% in `holdsMeanOfRandomLevelsAtTheStressRate` is near the noise. The margin for unequal delays was chosen on eight seeds, which include that test's three.
+- **An overdue battery within an eighth of its setpoint is not late.** A ramp or rapid first levels measure no response time. All batteries then counted as late,
+  and a real cluster was 4% short for 90 s. The simulated trials, which start from rest, had hidden that.
+- **A delayed window must not span a reversal.** Mean commands near 0 W gave a lossless battery a gain of 137%.
 - **Tried and removed:** subtracting the ranges' width from the trend, which let a 10 Wh meter move the trim by 6%; moving ten times as far into the bounds, and a margin that grows
   with the window, which changed nothing.
 - **A large loss is a limit, and a small one a gain.** Only the second is carried to a very different level.

@@ -22,7 +22,6 @@ final class OutputHistory {
   private static final int MAX_WINDOW_LENGTH = 256;
   private static final int MAX_DELAY_SECONDS = 60;
   private static final int DELAY_STEP_COUNT = 3;
-  private static final int MIN_SPREAD_SECONDS = 4;
 
   /** A sample describes setpoints that are up to this old. */
   private static final int REPORT_DELAY_SECONDS = 3;
@@ -252,11 +251,9 @@ final class OutputHistory {
       sums.addValue(
           sign * sumWeighted(Sample::commandWatts, length, delaySeconds * step / DELAY_STEP_COUNT));
     }
-    // Batteries differ in their delays, and readings in their phase, which matters in a short
-    // window.
-    long spreadSeconds = Math.max(delaySeconds, MIN_SPREAD_SECONDS);
+    // Batteries differ in their delays, which matters in a window that is not much longer.
     long spreadJoules =
-        commands.getRange() * 2 * spreadSeconds * spreadSeconds * spreadSeconds / length / length;
+        commands.getRange() * 2 * delaySeconds * delaySeconds * delaySeconds / length / length;
     return divideEnergy(
             sign * sumWeighted(Sample::outputWatts, length, 0),
             marginJoules + spreadJoules,

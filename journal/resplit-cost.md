@@ -37,3 +37,19 @@ A slice now takes about 3 ms, and the next follows after 2 ms instead of in the 
 **Availability is applied on the node thread alone.** Regions are independent, but the gain is 2% of the thread, and on a busy host the thread would wait for a preempted helper in every entry.
 
 **A check's result is not cached across changes of charge level.** Most such changes leave the capacity for 10 s as it was, but in a fault every region has others, and that is when the time matters.
+
+**An acknowledgement names only its own regions.** Each one carried the ids of all 330, and building and encoding them took about 8 ms a second. The gain was not measured again.
+
+## The return of a site
+
+An earlier run of the whole product, with 2,000,000 batteries behind hubs, refused every instruction for 20 s after a site returned. That run was not repeated, so its cause is inferred, from two smaller ones
+after these changes: `bench --workload stress --regions 330 --batteries-per-connection 1000 --instructions-per-minute 6000 --household-model field`, with the leader's site paused for 52 s, on 16 cores of a busy machine.
+Both were stopped before the history checks.
+
+| Batteries | Refused, of 9,520 | Longest acknowledgement | Node thread | After the return |
+|---|---|---|---|---|
+| 400,000 | 0 | 397 ms | 29% to 31% | CPU use doubled for 8 s, from 6 cores to 12, in dispatch replicas, gateways and metering. A stall of 69 ms caused an election. Changes of availability rose from 6,000 a second to 62,000 |
+| 1,000,000, short of CPU from the start | 371, all for capacity | 1,654 ms | 30% | Up to 170,000 changes a second. Most batteries were deprioritized for 20 s, and then 89% were journaled offline at once |
+
+So on one machine, the returning processes' catch-up takes CPU time from the live gateways. Their batteries change link class, are deprioritized, and finally count as offline. Each such change used to cost an unbounded entry
+and two passes over the region's setpoints, on a thread that was already 80% busy, which fits that run's profile. The thread now keeps its margin, but starved gateways still lose their capacity.

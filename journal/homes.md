@@ -45,7 +45,11 @@ The error is that of the true output, in about 420 windows of 10 s from 30 s aft
 
 With 5,000 batteries and 15 levels, the p99 was 0.63%, and 0.71% by the meters.
 
-What remains is the released homes' own change within the loop's delay of about 7 s: about 130 W times the square root of their number. The last row releases at most
+On a real cluster, on four CPUs of a saturated machine, `evening` with `--scale 0.1 --regions 20 --batteries-per-connection 100 --duration-s 200 --seed 7` had no violation and no refusal, and held 76%.
+Its 72 windows in regions of 1,000 or more had an error of 0.32% at p50 and 2.37% at p99, which misses the target of 1%. That is one run. The worst windows are in a region's first
+90 s, while the gain moves from 100% along the edge of its bounds. Moving it at once to the value without noise lowered the simulated p50 in five of six seeds, and the p99 in only one.
+
+In simulated time, what remains is the released homes' own change within the loop's delay of about 7 s: about 130 W times the square root of their number. The last row releases at most
 `(level / (50 x mean home power))^2` homes. It was not kept: it gains little, and would hold every home of a small region. It is three lines in `HeldBatteries.computeMinCount`.
 
 ## Costs

@@ -160,6 +160,16 @@ The third row ran on the busiest machine, with the leader on six CPUs of its own
 
 The heap was not measured apart from the columns, nor the cache of host clocks at all.
 
+The last build, with 330 regions, the leader's site lost and back, and no profiler. Each size is one run, and neither had a refusal. Cells are before the fault, until the return, and after it.
+A task's time is elapsed, so it includes waits for a CPU.
+
+| Batteries | Node thread busy | Longest task, ms | Longest acknowledgement, ms | Over 500 ms |
+|---|---|---|---|---|
+| 2,000,000 | 32%, 35%, 30% | 60, 33, 34 | 349, 342, 415 | 0 of 4,520 |
+| 4,000,000 | 36%, 45%, 37% | 23, 163, 66 | 315, 408, 537 | 15 of 3,200, all in the first second of the return |
+
+In that second the node thread waited 666 ms for a CPU. Of the two long tasks after the fault, one of 141 ms was a split on the new leader, and the other was not traced.
+
 ### Decisions
 
 - **One report at a time.** A window of reports would need gap detection and a log of unacknowledged ones. With one, changes combine while the leader is slow, and the worker's

@@ -170,6 +170,8 @@ A task's time is elapsed, so it includes waits for a CPU.
 
 In that second the node thread waited 666 ms for a CPU. Of the two long tasks after the fault, one of 141 ms was a split on the new leader, and the other was not traced.
 
+With 40 regions and two followers lost, one run was 37% and 39% busy, with tasks of up to 14 and 33 ms. The longest of its 2,600 acknowledgements took 383 ms.
+
 ### Decisions
 
 - **One report at a time.** A window of reports would need gap detection and a log of unacknowledged ones. With one, changes combine while the leader is slow, and the worker's

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.rubicell</groupId>
     <artifactId>rubicell</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>rubicell-distribution</artifactId>
   <packaging>pom</packaging>
@@ -14,7 +14,6 @@
     <module>verifier</module>
   </modules>
   <properties>
-    <release.version>0.1.0</release.version>
     <release.directory>${maven.multiModuleProjectDirectory}/target/release</release.directory>
   </properties>
   <build>

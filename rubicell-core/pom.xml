@@ -4,8 +4,19 @@
   <parent>
     <groupId>com.rubicell</groupId>
     <artifactId>rubicell</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>rubicell-core</artifactId>
   <description>The deterministic environment, the record codec, the entry format and the hash chain</description>
+  <properties>
+    <release.commit>unknown</release.commit>
+  </properties>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

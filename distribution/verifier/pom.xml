@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.rubicell</groupId>
     <artifactId>rubicell-distribution</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>rubicell-verifier-distribution</artifactId>
   <packaging>pom</packaging>
@@ -15,7 +15,7 @@
     </dependency>
   </dependencies>
   <build>
-    <finalName>rubicell-verifier-${release.version}</finalName>
+    <finalName>rubicell-verifier-${project.version}</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>

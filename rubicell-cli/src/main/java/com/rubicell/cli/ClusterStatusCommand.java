@@ -9,10 +9,14 @@ import com.rubicell.configuration.Topology;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterStatus;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.Release;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -129,6 +133,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
           report.path("commit_index").asText(),
           status.findStopRisk(node).map(risk -> "no: " + risk).orElse("yes"));
     }
+    printVersions(topology, status);
     for (NodeId node : topology.getNodes()) {
       String name = node + " on " + topology.getHost(node);
       if (status.isSlow(node)) {
@@ -163,6 +168,33 @@ final class ClusterStatusCommand implements Callable<Integer> {
                   System.out.println(
                       node + " " + field.getKey() + ": " + field.getValue().asText()));
     }
+  }
+
+  /** Names each version's nodes only if they differ, as during an upgrade. */
+  private static void printVersions(Topology topology, ClusterStatus status) {
+    Map<String, List<String>> nodesByVersion = new TreeMap<>();
+    for (NodeId node : topology.getNodes()) {
+      JsonNode report = status.getReport(node);
+      if (report.has("version")) {
+        nodesByVersion
+            .computeIfAbsent(
+                Release.describeBuild(
+                    report.path("version").asText(),
+                    report.path("commit").asText(),
+                    report.path("format").asInt()),
+                _ -> new ArrayList<>())
+            .add(node.toString());
+      }
+    }
+    nodesByVersion.forEach(
+        (version, nodes) ->
+            System.out.println(
+                "version "
+                    + version
+                    + " on "
+                    + (nodesByVersion.size() == 1
+                        ? nodes.size() + " nodes"
+                        : String.join(", ", nodes))));
   }
 
   private static String describeState(ClusterStatus status, NodeId node) {

@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.verifier.ProcessExit;
+import com.rubicell.verifier.command.VersionProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Command;
     name = "rubicell",
     description = "Battery dispatch and reproducible settlement.",
     mixinStandardHelpOptions = true,
-    version = "rubicell 0.1.0",
+    versionProvider = VersionProvider.class,
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100)
 public final class Main {

@@ -17,6 +17,7 @@ import com.rubicell.model.csv.FleetCsv;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
@@ -58,6 +59,18 @@ class OperationsTest {
   @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void reportsOneVersionInTheCommandAndTheNodes() throws Exception {
+    String version = CommandResult.runRubicell("--version").standardOutput().strip();
+    assertTrue(
+        version.matches("rubicell 0\\." + FormatVersion.LATEST + "\\.\\d+\\S* \\(commit \\w+.*"),
+        version);
+
+    String status = runCommand(cluster, "cluster", "status").standardOutput();
+
+    assertTrue(status.contains(version.replace("rubicell", "version") + " on "), status);
   }
 
   @Test

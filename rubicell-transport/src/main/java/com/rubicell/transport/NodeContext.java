@@ -5,8 +5,10 @@ import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.Release;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Pem;
 import com.rubicell.security.PrivateFiles;
@@ -167,6 +169,15 @@ public final class NodeContext implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task handles its own failures.
   public void start(RoleStarter starter)
       throws IOException, InterruptedException, ExecutionException {
+    Gauge.builder("rubicell.build", () -> 1)
+        .tags(
+            "version",
+            Release.VERSION,
+            "commit",
+            Release.COMMIT,
+            "format",
+            String.valueOf(FormatVersion.LATEST))
+        .register(meterRegistry);
     if (configuration.allowsFaultInjection()) {
       // Journal time follows only the clock that a node starts with, so tests of dates set that.
       environment.setFaults(
@@ -305,6 +316,9 @@ public final class NodeContext implements AutoCloseable {
   public NodeStatus getStatus() {
     NodeStatus status = statusSource.get();
     Map<String, Object> details = new TreeMap<>(status.details());
+    details.put("version", Release.VERSION);
+    details.put("commit", Release.COMMIT);
+    details.put("format", FormatVersion.LATEST);
     details.put("node_thread", environment.getTaskMonitor().describeLoad());
     details.putAll(linkDetailsSource.get());
     return new NodeStatus(status.ready(), details);

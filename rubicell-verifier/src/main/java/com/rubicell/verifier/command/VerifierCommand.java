@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     description = "Reproduces and explains Rubicell statements, offline.",
     footer = "To download and verify statements as they appear, see 'audit --help'.",
     mixinStandardHelpOptions = true,
-    version = "rubicell-verifier 0.1.0",
+    versionProvider = VersionProvider.class,
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
     subcommands = {

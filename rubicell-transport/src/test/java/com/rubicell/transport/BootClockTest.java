@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rubicell.protocol.NodeId;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BootClockTest {
@@ -56,13 +58,23 @@ class BootClockTest {
             return Collections.emptyIterator();
           }
         };
+    NodeId nodeId = NodeId.parse("gateway-0");
     var environment =
         new NettyEnvironment(
-            NodeId.parse("gateway-0"),
+            nodeId,
             group.next(),
             group.next(),
             group,
-            (_, _) -> null,
+            (eventLoop, receiver) ->
+                new PeerLinks(
+                    nodeId,
+                    null,
+                    Optional.empty(),
+                    null,
+                    eventLoop,
+                    null,
+                    new SimpleMeterRegistry(),
+                    receiver),
             null,
             _ -> {});
     long earlierCentiseconds = readUptimeCentiseconds();

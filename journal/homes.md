@@ -28,6 +28,7 @@ so the sum is exact without a search. With homes, `held` names the running batte
 - **A release must be prompt.** A stop used to hold its battery at 0 W for a whole lease, which gave errors of 4% after each rotation.
 - **The leader's count and the gateways' must mean the same.** A failed battery that was held again was in one only, and six of them left a level 1.2% wrong for minutes.
 - **A restarted gateway knows only the homes that cannot be held.** One stuck inverter made the mean 5 kW, and -10 kW became 70 kW. The mean now needs half of the homes.
+- **A new leader expects the journaled number of batteries.** After a site's loss it took the two thirds that reported for all, and `released_w` was -196 kW in a region with every home held.
 - **A reading that names an instruction is no home,** and neither is the ramp that follows it. A fleet without homes was held at 0 W after a site's pause.
 - **A setpoint near the home's power measures no response time.** Those batteries kept their remembered power for 49 s after a release, and most had been taken while a kettle was on. That was 5% of a low level.
 - **A change of under 0.2% of the level is not split.**

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.split;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.delivery.message.RegionOutput;
@@ -21,6 +22,21 @@ class OutputHistoryTest {
     {3_363, 2_886, -2_848, 3_548},
     {2_214, 2_046, 2_051, 3_417}
   };
+
+  /** All 990 homes of 600 W are held, and a third of them are behind lost gateways. */
+  @Test
+  void keepsTheReleasedOutputWhileANewLeaderLacksSomeGateways() {
+    var history = new OutputHistory();
+    history.expectBatteries(990);
+    var estimate = new HomeEstimate(0, 990);
+    var homes = new RegionOutput.Homes(0, 660, 660 * 600, 0, 660 * 600, 660);
+    RegionOutput zero = RegionOutput.ZERO;
+    for (int second = 0; second < 10; second++) {
+      history.addSample(new RegionOutput(0, 0, homes, zero.unresponsive(), zero.response()), 660);
+      estimate.updateEstimate(history, homes);
+      assertEquals(0, estimate.selectCorrection(0).applyHeldCount(990).releasedWatts());
+    }
+  }
 
   @Test
   void takesReversalsWithinASecondForNoGain() {

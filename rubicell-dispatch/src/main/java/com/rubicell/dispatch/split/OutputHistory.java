@@ -46,6 +46,7 @@ final class OutputHistory {
   private final Sample[] samples = new Sample[CAPACITY];
   private int nextIndex;
   private int sampleCount;
+  private int initialBatteryCount;
 
   /** The newest samples that describe the present gain. */
   private int gainSampleCount;
@@ -165,9 +166,14 @@ final class OutputHistory {
     return bounds;
   }
 
-  /** Returns the most batteries that a recent sample had. */
+  /** Makes the first samples incomplete unless they have {@code batteryCount} batteries. */
+  void expectBatteries(int batteryCount) {
+    initialBatteryCount = batteryCount;
+  }
+
+  /** Returns the most batteries that a recent sample had, or was expected to have. */
   int countRecentBatteries() {
-    int reportingCount = 0;
+    int reportingCount = sampleCount < RECONNECTION_SECONDS ? initialBatteryCount : 0;
     for (int age = 0; age < Math.min(sampleCount, RECONNECTION_SECONDS); age++) {
       reportingCount = Math.max(reportingCount, getSample(age).reportingCount());
     }

@@ -192,6 +192,9 @@ public final class TrimController implements Correction.Source {
     }
     RegionSplit split = assignment.split();
     long[] setpointWatts = assignment.profile().watts();
+    // The gateways of the former leader's site may be missing from the first samples.
+    loop.history.expectBatteries(
+        state.getFleet().getRegion(regionIndex).countByState()[RegionAvailability.AVAILABLE]);
     loop.homes = new HomeEstimate(split.getReleasedWatts(0), split.countHeld());
     // The capacity may hide part of the trim at some points.
     for (int point = 0; point < setpointWatts.length; point++) {

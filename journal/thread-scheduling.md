@@ -20,7 +20,7 @@ so it is not the tail.
 
 All runs are `stress --no-link-delay` at full scale, on an otherwise idle 32-core virtual machine, with a
 temporary hop trace. Here a script changed the scheduling every 2.4 s within each 48 s run. Two commits
-alternated three times; the later one has [fences](barrier.md#announcements) and the
+alternated three times; the later one has [fences](barrier.md#fences) and the
 [Netty client](api-latency.md#the-client). Cells are p50 / p90 / p99 in ms of only 220 to 400 instructions,
 and the script ran during bursts, so the p99 says little.
 

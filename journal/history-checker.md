@@ -63,6 +63,30 @@ The self-test detected every mutation in each: 78 in the first, and 83 later. Se
 | 13 messages of hubs and batteries: by slot, another hub's battery, unknown and later enrolled, a change of hub | Each had the documented answer, and the statements had exactly the committed joules |
 | Homes at 10 kW, told 5 kW; told their own output; deaf to setpoints | 5 kW within 3 s; no pay; no pay |
 
+## Homes, restrictions and month end
+
+The checker now also compares holds, zone limits, opt-outs and reserves with the batteries' own histories, applies meter corrections in its reference settlement, and
+recomputes `payout`. These runs had 150 batteries, on 4 CPUs of a shared host.
+
+| Commit | Options | Accepted | Readings | Restrictions | Result |
+|---|---|---:|---:|---:|---|
+| `16914c8e` | `--seed 101`, killed leaders and gateways | 4,328 | 25,594 | | Two reports, for re-splits that start where a ramp passes the homes' output. The specification lacked that rule |
+| `f3255b57` | `--seed 102`, also paused leaders | 3,517 | 21,184 | 38 | Two reports, for re-splits that end before a restriction. The specification lacked that too |
+| `8b65aaeb` | `--seed 103 --gb-balancing`, starved gateways, a cut-off site, all nodes killed | 3,050 | 23,992 | 30 | No violation |
+
+Separate scripts, which are not kept, used running clusters as their users would. The first five rows are faults, and three of them lay between homes and another feature.
+
+| Trial | Result |
+|---|---|
+| A cease in Chromium, with homes | The dialog never turned green. After the fix it did so only once the true output was the homes', with dead times of 12 and 30 s |
+| Homes, one stuck inverter of 20, and a gateway's restart | +75 kW for a level of -10 kW, and a quarter of the level for 50 s. After the fix there was no spike, and half of the level for 18 s |
+| The payout rule, applied by hand to those setpoints | Homes that were held at 0 W got nothing once any battery had power. The rule was changed |
+| A former hub's reading after a retirement | It was never answered finally |
+| 1,500 new seeds of the simulation at `8b65aaeb` | Six had under 90% of the level 3 s after an instruction. `a5ad6ef9` failed 4 of 2,500 seeds |
+| Hubs on four libraries behind HAProxy, which renumber slots, restart, swap batteries before the import, and lose gateways and shards | All 930 totals of a battery and period were exact |
+| Upgrades from the three releases, then late readings and a restore; an unmounted archive; an abandoned restore | Old statements were unchanged, and the totals were those of the acknowledged readings |
+| Limits, reserves and opt-outs with homes, at the whole offer in each direction, then a restore; 24 spellings of their file | Every level was exact. Each file gave the clean result or an error that named the cause, except that a misspelt limit column is only listed in `ignored_columns` |
+
 ## Review of changed tests
 
 | Change | Verdict |

@@ -24,7 +24,8 @@ together: 950 were left after 27 s. With 0.9 nothing was lost, because a late re
 | Disconnect a share that follows the lag, in each second with a lag over 0.5 s | 6% of 24,000 on two gateways, with a cruder throttle |
 | Disconnect down to the measured rate of reads, a quarter at a time | 2% of 16,000 |
 | Suspend down to 1.5 s of reads, measured for 1 s | 39% of 18,000. But with 0.9 of the CPU time, only 58% |
-| **Suspend down to 2.5 s of reads, measured since the loop became busy** (chosen) | 24% of 18,000, and all of them with 0.9 |
+| Suspend down to 2.5 s of reads, measured since the loop became busy | 24% and 10% of 18,000, and all of them with 0.9. The rate of reads kept falling, so kept clients timed out too |
+| **From a pass of 2.5 s, suspend down to 1.5 s of reads** (chosen) | See [the result](#result) |
 
 - **Disconnecting feeds the overload.** It costs two writes, a close and the release of the TLS state, as much as seconds of service. It also runs
   cold code, so the compiler took half of the process's time. The lag grew by a second in each second until almost no connection was left, and each
@@ -33,6 +34,9 @@ together: 950 were left after 27 s. With 0.9 nothing was lost, because a late re
   silent link, which both already handle. The closes wait for spare time. Output waits too, because retries to silent batteries cost as much as service.
 - **One second is too short to measure the capacity.** A fan-out, a collection and a compilation can fill it.
 - **Hubs need sockets that are read to their end.** One read takes 64 KiB, which is a second of a hub of 1,000. With one read in each pass, passes stay short while input piles up.
+
+- **A large hub is disconnected instead.** Delivery kept working for the batteries of suspended hubs, and the leader kept giving them power. Suspension left 6% of 100,000 batteries and 15% of 170,000.
+  With a limit on the node thread alone, disconnection left 13% at the worst time and 26% to 33% at the end. Limiting each step to 40% of the hubs changed nothing.
 
 **Wrong guess:** that a loop which is never idle should refuse connections. With the limit at a lag of 50 ms, the surviving gateways of a site's loss closed their ports
 just when they were needed. The limit is now 0.5 s.
@@ -69,3 +73,42 @@ handshake stalls for 6.5 to 10 s. Its single second attempt may be refused again
 | A refused second handshake is repeated every 2 s | Never |
 | A failover whose handshake stalls tries the next site beside it | After 20 s |
 | A failover that every gateway refused may be repeated after 4 s | 30 s |
+
+The same case then had a p99 of 6.5 s and a maximum of 6.7 s, on a machine that was less busy.
+
+## Result
+
+These runs limit the node thread's CPU time alone, and let the compiler and collector run beside it, as in a process that is no longer new.
+
+| Share of the CPU time | Of 15,000 connections, dispatched and metered | Refused or unsent instructions | Target |
+|---|---|---|---|
+| 0.9 | 100% | 0 | 80% |
+| 0.5 | 43%; 40% in a run of nearly the same code | 0 | 40% |
+
+Once the limit ended, 97% were back after 18 s, on four busy CPUs that the whole cluster and the simulator shared. With eight CPUs, two runs of earlier variants had all back within 15 s.
+
+**The roofline at one half is about 40%.** Setpoints do not fall with the connections, because the remaining batteries take over the power, and a gateway's ticks are fixed. Those are about
+a quarter of the node thread's time, so half of that time leaves a third for connections. Longer passes gain the rest. Where a quota covers the whole of a new process, the compiler takes up to half of it.
+
+**Hubs miss the target.** A late read of a hub takes seconds of its input, so the rate of reads understates the capacity. Detaching 70,000 batteries then stalls the loop for seconds more.
+
+## The message path
+
+Three gateways of 7,000 connections shared one run, and each had three samples. Cells are µs of the node thread for a battery-second.
+
+| Variant | Samples | Kept |
+|---|---|---|
+| Unchanged | 28.5, 27.0, 25.3 | |
+| A poll every 2 ms instead of 1 | 27.8, 25.7, 24.2 | No: 4% for later confirmations |
+| The descriptor's object beside its stream in memory | 29.0, 27.3, 25.9 | No |
+
+Four changes were not timed alone. These are their shares of the node thread in a profile before them.
+
+| Change | Share |
+|---|---|
+| One clock read for each socket read, and none for a PUBACK | 4% with single batteries and with hubs |
+| `clock_gettime` and `epoll_wait` take plain addresses, without a memory segment or a thread transition | Part of that, and under 2% |
+| A reading carries its enrolment, instead of four look-ups of its session | 2% to 4% with hubs |
+| A hub's next battery id is predicted before it is hashed | 2% with hubs |
+
+With single batteries, system calls are 40% of the thread and TLS records 11%. The MQTT and reading code outside delivery is under 10%.

@@ -38,6 +38,9 @@ final class OverloadController {
    */
   static final int MAX_PASS_MILLIS = 2500;
 
+  /** Leaves a margin for the rate of reads, which falls as clients leave and new code compiles. */
+  private static final int TARGET_PASS_MILLIS = 1500;
+
   /** Resumption stops at this share of the capacity, so that no suspension follows at once. */
   private static final double RESUMPTION_SHARE = 0.8;
 
@@ -102,8 +105,9 @@ final class OverloadController {
       busyReadCount = decay * busyReadCount + tickReadCount;
       busyMillis = decay * busyMillis + elapsedMillis;
       // The lag outlasts its cause, so only the rate of reads shows the capacity.
-      double capacity = MAX_PASS_MILLIS * busyReadCount / Math.max(1, busyMillis);
-      if (overloadedMillis >= INTERVAL_MILLIS) {
+      double readsPerMilli = busyReadCount / Math.max(1, busyMillis);
+      double capacity = TARGET_PASS_MILLIS * readsPerMilli;
+      if (overloadedMillis >= INTERVAL_MILLIS && active.size() > MAX_PASS_MILLIS * readsPerMilli) {
         suspendConnections(capacity);
       }
       resumableCount =

@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GatewayOutputTest {
@@ -70,6 +71,23 @@ class GatewayOutputTest {
 
     connection.setSuspended(false);
     battery.expectPacket("PUBACK", 0, "");
+  }
+
+  @Test
+  void disconnectsALargeHubInsteadOfSuspendingIt() {
+    String[] batteryIds =
+        IntStream.range(0, 17).mapToObj(index -> "large-" + index).toArray(String[]::new);
+    fixture.importRows(
+        Stream.of(batteryIds)
+            .map(batteryId -> GatewayFixture.createRow(batteryId, "large"))
+            .toArray(FleetImportPart.Row[]::new));
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:large");
+    hub.sendAttachments(batteryIds);
+    Stream.of(batteryIds).forEach(_ -> hub.awaitEvent("attached"));
+
+    fixture.gateway.findConnection(0).setSuspended(true);
+
+    hub.expectPacket("DISCONNECT", 0x89, "overloaded");
   }
 
   /** Stays within the input rate limit. */

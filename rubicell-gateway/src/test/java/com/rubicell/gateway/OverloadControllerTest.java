@@ -44,7 +44,7 @@ class OverloadControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"450, 1000", "200, 450", "50, 110"})
+  @CsvSource({"450, 1000", "200, 280", "50, 70"})
   void keepsTheClientsThatItCanRead(int readsPerSecond, int minClientCount) {
     runLoop(60_000, readsPerSecond);
 

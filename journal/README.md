@@ -24,6 +24,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Splitting instructions](split.md)
 - [The sparse, incremental split](sparse-split.md)
 - [Holding the level](control-loop.md)
+- [Homes in the split](homes.md)
 - [A region's level during an outage](outage-level.md)
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
@@ -32,9 +33,11 @@ named `collected-*` hold the smaller ones of an area.
 - [Outcomes and fleet imports](outcomes-and-imports.md)
 - [Instructions that an outage leaves unsent](unsent-instructions.md)
 - [The dispatch leader's thread](leader-thread.md)
+- [The cost of splits and re-splits on the leader's thread](resplit-cost.md)
 - [Fairness among the callers of queries](query-fairness.md)
 - [Latency of the api node and the operator client](api-latency.md)
 - [The order of requests with equal issue times](request-order.md)
+- [The OpenADR client](openadr.md)
 - [The terms of a split](terms-in-the-entry.md)
 
 ## Delivery
@@ -51,6 +54,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Admission and shedding](admission-and-shedding.md)
 - [Each delivery mechanism alone](delivery-mechanisms.md)
 - [Gateway I/O](gateway-io.md)
+- [The cost of a gateway's delivery logic](delivery-cost.md)
 - [The reconnect storm at the gateway](reconnect-storm.md)
 - [Losing a site](site-loss.md)
 
@@ -75,6 +79,7 @@ named `collected-*` hold the smaller ones of an area.
 - [A fork between two audits](forks-between-audits.md)
 - [A second verifier from the specification alone](second-verifier.md)
 - [The speed and size of a full period](verify-speed.md)
+- [One whole period of 2,000,000 batteries](whole-period.md)
 - [One whole period of 2,000,000 batteries](whole-period.md)
 - [Answering a household](household-queries.md)
 - [Paying against a baseline, with readings missing](baseline-rule.md)

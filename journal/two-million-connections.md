@@ -47,3 +47,28 @@ six periods of 71,000 batteries, and 192,211 delivery records. It could not sepa
 | Metering threads waited for memory | [45% in the set of readings](reading-deduplication.md#the-newest-interval-in-a-column) |
 
 **Wrong guess:** that attaching a profiler is free. Load it when the process starts. And measure each machine's stolen time before giving it a replica.
+
+## Second run, at `ee1a64a8`
+
+Between the runs came a resident heap for new leaders, rosters as deltas, re-splits on events, handshakes during fan-outs and the metering column. They were not
+varied separately. **The method also changed, in the product's favour:** of 78 machines, the 12 that did worst in a test of 6 s were dropped, and nine
+of the best got the replicas. The hosts still withheld 22 to 40 cores. Twelve machines ran a profiler from their start. The seed was new.
+
+| Seconds | Acknowledgement p50; p99; maximum of the worst 5 s | Server cores | Leader's node thread |
+|---|---|---|---|
+| 0 to 30 | 76; 271; 296 | 100, 80, 76 | 34% to 38% |
+| 30 to 50, the site is lost | 151; 337; 343 | 108 | 44% |
+| 50 to 80 | 101; 262; 345 | 76, 68, 63 | 32% to 40% |
+| 80 to 130, it has returned | 95; 310; 315 | 147, falling to 92 | 53%, falling to 33% |
+
+The history check passed, with `--clock-error-ms 50`, and counted 530,061,744 readings. No instruction was refused. The workload had one election, of 199 ms,
+although four others happened before the fleet had connected. The check takes under 5 minutes and 26 GB on 8 cores.
+
+Two targets are missed.
+
+**Reconnection took 11.5 s at p50, 34 s at p99 and 56 s at most,** against 15 s for 99%. For 13 s, each of the 112 gateways used its whole core: 0.48 for its node
+thread, 0.24 for handshakes, 0.15 for the collector and 0.05 for the compiler. A gateway must make 5,950 handshakes. At the 0.8 ms of the roofline and with all of the
+other 0.52 cores, that takes 9 s after the 4 s of detection. The collector's share is thus the next thing to remove. The tail beyond that is not traced.
+
+**The servers took 76 to 100 cores before the fault,** against 60. Gateways' node threads took 61, which is 31 µs for a battery-second, with 0.16 setpoints in it.
+Their compilers took 7 and their collectors 4. With the same batteries on 112 warm gateways, all servers took 63.

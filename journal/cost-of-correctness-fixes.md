@@ -63,3 +63,11 @@ The same method. No run had a violation, a refusal or an election, and every ack
 | Stolen cores | 0.02, 0.01, 0.01 | 0.11, 0.80, 0.02 |
 
 All fixes together cost about 3 ms at the median, more than double the 99th percentile, and use 1.2 to 2.5 cores more, mostly in the gateways. None of that was traced to one fix.
+
+## Format version 6
+
+Three runs of `stress` gave an acknowledgement p99 of 36, 63 and 44 ms at `1e4f68d7`, and 110, 123 and 132 at `de066e80`.
+
+**Wrong guess:** that the new control loop re-split more. In a run's journal, no split during the workload had a trim or a `released_w`, and in the region that was
+read, re-splits began only when the fleet disconnected. With the same seeds on both builds, `1e4f68d7` had 207, 45 and 52 ms, and `a5ad6ef9` had 194, 88 and 54. The host withheld CPU in the first
+pair. A p99 of 1,000 instructions rests on ten of them, and so mostly on the seed. What did repeat in the two quiet pairs was 8% to 11% more gateway CPU, and 13% more at delivery's p99.

@@ -106,7 +106,7 @@ when [their fix was undone](bugs/projection-ignores-power.md).
 ## Changes in format version 6
 
 [history-checker.md](history-checker.md#review-of-changed-tests) covers the changes up to `96498168`. Another model that wrote no product code read
-the simulation's changes since `1e4f68d7`, and every changed or deleted line of a test from `a5ad6ef9` to `f948533d`. No Spin model or released fixture was modified.
+the simulation's changes since `1e4f68d7`, and every changed or deleted line of a test from `a5ad6ef9` to `650319c5`. No Spin model or released fixture was modified.
 
 | Change | Verdict | Action |
 |---|---|---|
@@ -127,6 +127,7 @@ the simulation's changes since `1e4f68d7`, and every changed or deleted line of 
 | `PayoutTest`, `StatementPublicationTest` | As exact, for the new weights and column | None |
 | `ConsoleFieldTest` has homes, and expects a green cease within 4 kW of their output, not at exactly 0 W | Looser: it compares two of the product's own figures, and no longer covers a fleet without homes. | A separate trial compared the dialog with the batteries' true output, with and without homes. |
 | `DeliveryMeasurement` counts a held 0 W as a setpoint to deliver | Stricter | None |
+| `OverloadControllerTest` requires 280 and 70 served clients, not 450 and 110 | **Looser.** It follows a new margin, with which an overloaded gateway may serve over a third fewer clients. | None |
 | `PackedOffsetsTest` is deleted | It went with its class. | None |
 | `RandomBookingTest`, whose two expected failures became plain tests; `PackedBitmapTest`, `PythonVerifierTest` | Stricter | None |
 | `DeliveryCollectorTest`, `SimulatedEnvironment`, fixtures and changed signatures | The same assertions. Tasks take simulated time only where a test asks for it. | None |

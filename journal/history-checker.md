@@ -73,6 +73,7 @@ recomputes `payout`. These runs had 150 batteries, on 4 CPUs of a shared host.
 | `16914c8e` | `--seed 101`, killed leaders and gateways | 4,328 | 25,594 | | Two reports, for re-splits that start where a ramp passes the homes' output. The specification lacked that rule |
 | `f3255b57` | `--seed 102`, also paused leaders | 3,517 | 21,184 | 38 | Two reports, for re-splits that end before a restriction. The specification lacked that too |
 | `8b65aaeb` | `--seed 103 --gb-balancing`, starved gateways, a cut-off site, all nodes killed | 3,050 | 23,992 | 30 | No violation |
+| `650319c5` | `--seed 90417 --battery-count 180 --small-retention`, 12 faults of ten kinds | 5,644 | 42,827 | 57 | Six reports, all the checker's. It refused the specified re-split of 0 W without an instruction, and a held last point that its request has twice |
 
 Separate scripts, which are not kept, used running clusters as their users would. The first five rows are faults, and three of them lay between homes and another feature.
 

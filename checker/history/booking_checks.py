@@ -374,12 +374,13 @@ def check_resplits(history: History, journal: Journal, report: Report) -> None:
         if split.kind != "resplit":
             continue
         key = (split.instruction_index, region_id)
-        require(key in model.versions, "P2_DISPLACED_START", index, region_id, split)
+        has_power = any(any(column) for column in split.setpoints_w)
+        # In a region that never had an instruction, a stop or a hold at a reserve has instruction_index 0.
+        require(key in model.versions or not (key[0] or has_power), "P2_DISPLACED_START", index, region_id, split)
         if key not in model.versions:
             continue
         span, original = model.get_span(key, index), journal.splits[key]
         if not span.start_ms <= split.time_ms < span.end_ms:
-            has_power = any(any(column) for column in split.setpoints_w)
             require(not has_power, "P2_DISPLACED_START", index, split, span)
             continue
         points = [(original.start_ms + offset_ms, level_w) for offset_ms, level_w in original.get_level_profile()]
@@ -402,7 +403,9 @@ def check_resplits(history: History, journal: Journal, report: Report) -> None:
             expected += actual[-1:] if abs(actual[-1][1] - last_w) <= 2 else []
         if actual[0][0] <= split.time_ms:  # A further point up to the header's time makes the earlier ones redundant.
             expected = [point for point in expected if point[0] >= actual[0][0]]
-        is_held = actual[:-1] in (expected, expected[:-1]) and actual[-1][1] == expected[-1][1]
+        # A request of 0 W for 1 s has its last point twice.
+        points_before_end = [point for point in expected if point != expected[-1]]
+        is_held = actual[:-1] in (expected, expected[:-1], points_before_end) and actual[-1][1] == expected[-1][1]
         is_held = is_held and 0 < actual[-1][0] - expected[-1][0] <= MAX_HOLD_MS
         require(actual == expected or is_held, "DL9_LEVEL_CHANGED", index, region_id, actual, expected)
         report.counts["resplits"] += 1

@@ -11,11 +11,12 @@ import subprocess
 import sys
 import threading
 import time
-from collections import defaultdict
 from dataclasses import asdict, dataclass
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+
+import host_usage
+from host_usage import sleep_until
 
 SITE_COUNT = 3
 CORE_HOSTS_PER_SITE = 3
@@ -23,7 +24,6 @@ DISPATCH_REPLICA_COUNT = 5
 SIMULATORS_PER_HOST = 2
 WARM_UP_S = 15
 READY_TIMEOUT_S = 420
-TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 SIMULATOR_OPTIONS = "-Xms1g -Xmx6g -XX:ConcGCThreads=2 -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
 
 
@@ -122,8 +122,12 @@ def start_servers(host: Host, input_directory: Path) -> None:
 
 def connect_fleet(host: Host, field_options: list[str]) -> None:
     """Each battery uses the three gateways of its own host, so its traffic stays off the network between the hosts."""
+    with (host.data_directory / "status.json").open("w") as file:  # It has the admin ports.
+        cluster = f"--cluster={host.data_directory}/cluster"
+        subprocess.run([host.command, "cluster", "status", cluster, "--json"], stdout=file, check=False)
     if host.name not in host.layout.edge_hosts:
         return
+    connect_start_s = time.monotonic()
     gateways = host.get_nodes()
     host.assign_gateway_cpus(gateways)
     cpus = sorted(os.sched_getaffinity(0))
@@ -141,6 +145,7 @@ def connect_fleet(host: Host, field_options: list[str]) -> None:
             f"fleet-{index}", ["bash", "-c", 'exec "$@" < <(tail --pid=$$ -f "$0")', str(start_file), *command]
         )
     wait_for_simulators(host, "ready")
+    print(f"connected_s {time.monotonic() - connect_start_s:.0f}")
 
 
 def wait_for_simulators(host: Host, prefix: str) -> None:
@@ -151,10 +156,6 @@ def wait_for_simulators(host: Host, prefix: str) -> None:
             if time.monotonic() > deadline:
                 sys.exit(f"{log_file} has no line that starts with {prefix!r} after {READY_TIMEOUT_S} s")
             time.sleep(0.5)
-
-
-def sleep_until(epoch_s: float) -> None:
-    time.sleep(max(0.0, epoch_s - time.time()))
 
 
 def lose_site(host: Host, site: int, loss_epoch_s: float, return_epoch_s: float) -> None:
@@ -175,34 +176,13 @@ def lose_site(host: Host, site: int, loss_epoch_s: float, return_epoch_s: float)
     host.assign_gateway_cpus(gateways)
 
 
-def read_process_usage(process_id: int) -> dict[str, Any]:
-    """Returns the resident memory, and the CPU ticks of the process and of its threads by name."""
-
-    def read_stat(path: Path) -> tuple[str, list[str]]:
-        name, _, fields = path.read_text().partition("(")[2].rpartition(")")
-        return name, fields.split()
-
-    ticks_by_thread: dict[str, int] = defaultdict(int)
-    for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
-        name, fields = read_stat(path)
-        ticks_by_thread[name.rstrip("0123456789-#")] += int(fields[11]) + int(fields[12])
-    _, fields = read_stat(Path(f"/proc/{process_id}/stat"))
-    resident_mb = int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20
-    return {"ticks": int(fields[11]) + int(fields[12]), "rss_mb": resident_mb, "threads": ticks_by_thread}
-
-
-def sample_usage(host: Host, names: list[str], start_epoch_s: int, duration_s: int) -> None:
-    with (host.output_directory / "usage.jsonl").open("w") as file:
-        for second in range(-1, duration_s + 1):
-            sleep_until(start_epoch_s + second)
-            stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
-            usage_by_name = {f"stolen-{host.name}": {"ticks": stolen_ticks, "rss_mb": 0, "threads": {}}}
-            for name in names:
-                try:
-                    usage_by_name[name] = read_process_usage(host.get_process_id(name))
-                except (FileNotFoundError, ProcessLookupError):
-                    continue  # The process or one of its threads has just ended.
-            print(json.dumps({"second": second, "usage": usage_by_name}), file=file)
+def start_status_samplers(host: Host, seconds: range, start_epoch_s: int) -> None:
+    credentials = host.data_directory / "cluster/credentials/viewer"
+    for node in json.loads((host.data_directory / "status.json").read_text()):
+        if node["node"] in host.get_nodes():
+            file_path = host.output_directory / f"{node['node']}.status.jsonl.gz"
+            arguments = (file_path, node["host"], node["admin_port"], credentials, seconds, start_epoch_s)
+            threading.Thread(target=host_usage.sample_status, args=arguments).start()
 
 
 def replay_workload(host: Host, start_epoch_s: int, lost_site: int) -> None:
@@ -224,34 +204,19 @@ def replay_workload(host: Host, start_epoch_s: int, lost_site: int) -> None:
     simulators = [f"fleet-{index}" for index in range(SIMULATORS_PER_HOST if is_edge else 0)]
     if is_edge:
         (host.data_directory / "start-time").write_text(f"{start_time}\n")
-    sample_usage(host, host.get_nodes() + simulators, start_epoch_s, duration_s)
+    seconds, names = range(duration_s + 1), host.get_nodes() + simulators
+    start_status_samplers(host, seconds, start_epoch_s)
+    usage_file = host.output_directory / "usage.jsonl.gz"
+    host_usage.sample_usage(usage_file, lambda: {n: host.get_process_id(n) for n in names}, seconds, start_epoch_s)
     if is_edge:
         wait_for_simulators(host, "finished")
 
 
-def summarize_usage(directory: Path, interval_s: int) -> None:
-    """Prints each role's cores and memory, and the busiest dispatch node thread, for each interval."""
-    totals: dict[tuple[int, str], float] = defaultdict(float)
-    for path in directory.rglob("usage.jsonl"):
-        previous: dict[str, Any] = {}
-        for sample in map(json.loads, path.read_text().splitlines()):
-            start_s = (sample["second"] - 1) // interval_s * interval_s
-            for name, usage in sample["usage"].items():
-                before, previous[name] = previous.get(name, usage), usage
-                role = name.partition("-")[0]
-                # The count falls at a restart.
-                totals[start_s, role] += max(0, usage["ticks"] - before["ticks"]) / TICKS_PER_S / interval_s
-                totals[start_s, "server_gb"] += usage["rss_mb"] / 1024 / interval_s if role != "fleet" else 0
-                if role == "dispatch":
-                    ticks = max(0, usage["threads"].get("node", 0) - before["threads"].get("node", 0))
-                    totals[start_s, name] += ticks / TICKS_PER_S / interval_s
-    roles = ["api", "dispatch", "metering", "settler", "gateway"]
-    print("second server_cores", *roles, "leader_thread server_gb simulator_cores stolen_cores")
-    for start_s in sorted({start_s for start_s, _ in totals if start_s >= 0}):
-        cores = [totals[start_s, role] for role in roles]
-        leader = max(totals[start_s, f"dispatch-{index}"] for index in range(DISPATCH_REPLICA_COUNT))
-        others = [totals[start_s, key] for key in ("server_gb", "fleet", "stolen")]
-        print(start_s, *(f"{value:.2f}" for value in (sum(cores), *cores, leader, *others)))
+def summarize_run(arguments: argparse.Namespace) -> None:
+    host_usage.print_cores(arguments.output_directory, arguments.interval_s)
+    host_usage.print_thread_states(arguments.output_directory, [0, *arguments.phases_s])
+    if arguments.phases_s:
+        host_usage.print_reconnection_times(arguments.output_directory, arguments.phases_s[0])
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -277,6 +242,9 @@ def create_parser() -> argparse.ArgumentParser:
     )
     summarize = steps.add_parser("summarize", help="print the samples that are under --output-directory")
     summarize.add_argument("--interval-s", type=int, default=10)
+    summarize.add_argument(
+        "--phases-s", type=int, nargs="*", default=[], help="the second of the site's loss, and of later phases"
+    )
     return parser
 
 
@@ -285,7 +253,7 @@ def main() -> None:
     if arguments.step == "prepare":
         return prepare_run(arguments)
     if arguments.step == "summarize":
-        return summarize_usage(arguments.output_directory, arguments.interval_s)
+        return summarize_run(arguments)
     layout = Layout(**json.loads((arguments.input_directory / "layout.json").read_text()))
     host = Host(arguments.host, arguments.command, layout, arguments.data_directory, arguments.output_directory)
     host.output_directory.mkdir(parents=True, exist_ok=True)

@@ -10,6 +10,7 @@ import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.IdTable;
+import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
@@ -203,6 +204,12 @@ public final class ApiWarmUp {
             startMillis,
             startMillis + 1000,
             1000,
+            new InstructionTiming(
+                100,
+                100,
+                1000,
+                1000,
+                Optional.of(new InstructionTiming.BarrierHolder("gateway-0", "region", 15))),
             /* isUnsent= */ false,
             new ScheduleChange(
                 List.of(

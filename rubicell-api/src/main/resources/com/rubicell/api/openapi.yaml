@@ -794,7 +794,7 @@ components:
         sequence: {type: integer, format: int64, minimum: 0, description: "Orders the requests of one client_id that have equal issued_at. Assign it once, and keep it in every retry."}
     Acceptance:
       type: object
-      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, unsent, displaced, at_risk, receipt]
+      required: [instruction_id, outcome, status, index, start_at, end_at, barrier_wait_us, timing, unsent, displaced, at_risk, receipt]
       properties:
         instruction_id: {$ref: "#/components/schemas/Id"}
         outcome: {enum: [accepted]}
@@ -803,12 +803,30 @@ components:
         start_at: {type: string, format: date-time}
         end_at: {type: string, format: date-time}
         barrier_wait_us: {type: integer, format: int64, description: "From the commit to this answer, up to about one delivery window."}
+        timing: {$ref: "#/components/schemas/Timing", description: The stages of the attempt that this answers.}
         unsent: {type: boolean, description: "Whether the instruction has already ended without reaching any battery, as after an outage. It is settled all the same."}
         displaced: {type: array, items: {$ref: "#/components/schemas/Displacement"}, description: Every part of an older instruction that this one took out of force.}
         at_risk: {type: array, items: {$ref: "#/components/schemas/EnergyDeficit"}, description: The bookings whose missing energy this one increased.}
         at_risk_deferred: {type: boolean, description: "If true, at_risk is empty, and the feed reports the bookings at risk within seconds."}
         skipped_regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The regions that a cease left unchanged, because they had accepted an instruction issued later."}
         receipt: {$ref: "#/components/schemas/Receipt"}
+    Timing:
+      type: object
+      description: Where an accepted request spent its time at the dispatch leader.
+      required: [queue_us, split_us, commit_us, barrier_us]
+      properties:
+        queue_us: {type: integer, format: int64, description: The wait for its predecessors and for earlier requests.}
+        split_us: {type: integer, format: int64, description: The decision and the split.}
+        commit_us: {type: integer, format: int64, description: "Replication to a majority's disks, and applying the entry."}
+        barrier_us: {type: integer, format: int64, description: The wait until no older setpoint could start.}
+        barrier_holder:
+          type: object
+          description: What the barrier last waited for. Absent if it did not wait.
+          required: [gateway]
+          properties:
+            gateway: {type: string}
+            region_id: {type: string, description: The region of an older setpoint that could still start. Absent if the gateway had not reported.}
+            link_class: {type: integer, description: The link class of that setpoint's battery. Absent if the gateway had not sent it.}
     InstructionReference:
       type: object
       description: The id is absent once the outcome of that instruction is no longer retained.
@@ -927,6 +945,7 @@ components:
         max_shortfall_w: {type: integer, format: int64}
         regions: {type: array, items: {type: string}, description: "A refusal has those that were requested, or only * for the whole fleet. It has none if they were over 64, or if it is a cancellation."}
         delivery: {$ref: "#/components/schemas/Delivery"}
+        timing: {$ref: "#/components/schemas/Timing", description: "The stages of its first acknowledgement. Only a status has it, until the leader changes or has acknowledged 16,384 more that were as fast, or as slow."}
         unsent: {type: boolean, description: Present and true if the instruction has ended without reaching any battery.}
         final: {type: boolean}
         reason: {enum: [insufficient_capacity, unknown_region, expired, issued_in_future, out_of_order, too_many_unexpired, unknown_instruction, unsupported_by_ruleset, missing_prices, too_many_setpoints]}

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.client.operator.ScheduledSpan;
+import com.rubicell.client.operator.StageTimes;
 import java.util.Comparator;
 import java.util.stream.Collectors;
 
@@ -11,9 +12,16 @@ import java.util.stream.Collectors;
 final class DispatchPrinter {
   private static final String SCHEDULE_ROW_FORMAT = "%-24s %-24s %-9s %12s %10s  %s%n";
 
+  /** A faster acceptance is printed without its stages. */
+  private static final long MIN_SLOW_MICROS = 250_000;
+
   private DispatchPrinter() {}
 
   static void printOutcome(JsonNode outcome) {
+    printOutcome(outcome, MIN_SLOW_MICROS);
+  }
+
+  private static void printOutcome(JsonNode outcome, long minTimingMicros) {
     printSummary(outcome);
     outcome
         .path("displaced")
@@ -26,6 +34,10 @@ final class DispatchPrinter {
       System.out.println("  NOT sent: it ended without reaching any battery");
     }
     printSkippedRegions(outcome);
+    StageTimes times = StageTimes.fromJson(outcome.path("timing"));
+    if (times.sumMicros() >= minTimingMicros) {
+      System.out.println("  " + times.describeStages());
+    }
   }
 
   private static void printSkippedRegions(JsonNode outcome) {
@@ -37,7 +49,7 @@ final class DispatchPrinter {
   }
 
   static void printStatus(JsonNode status) {
-    printOutcome(status);
+    printOutcome(status, 1);
     ObjectNode fields = status.<ObjectNode>deepCopy().retain("caller", "state");
     if (status.has("ended_by")) {
       fields.put("ended_by", describeInstruction(status.get("ended_by")));

@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.loadtest.bench.Administration;
 import com.rubicell.loadtest.bench.AuditorRun;
 import com.rubicell.loadtest.bench.FaultFigures;
@@ -221,9 +222,12 @@ public final class SimulateCommand {
     }
     OperatorHistory history =
         operator.replayWorkload(toEpochNanos(start), warmUpSeconds, recording.historyDirectory);
-    IO.println(
+    ObjectNode summary =
         HistoryChecker.summarizeAnswers(
-            history.instructions().stream().filter(InstructionRecord::isMeasured).toList()));
+            history.instructions().stream().filter(InstructionRecord::isMeasured).toList());
+    Files.writeString(
+        recording.historyDirectory.resolve("operator-summary.json"), summary.toPrettyString());
+    IO.println(summary);
   }
 
   @Command(

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.consensus.ClientMessages.CandidateNotice;
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
@@ -89,6 +91,23 @@ class ResubmissionTest {
         (fixture.simulation.getElapsedNanos() - startNanos) / 1000 - accepted.barrierWaitMicros();
     assertTrue(accepted.barrierWaitMicros() > 100_000, accepted::toString);
     assertTrue(commitMicros > 0 && commitMicros < 20_000, "commitMicros=" + commitMicros);
+  }
+
+  @Test
+  void keepsTheStagesOfTheFirstAcknowledgementInTheStatus() {
+    fixture.simulation.getNetwork().addFilter((source, _, _) -> source.role() != NodeRole.GATEWAY);
+    var request = fixture.createRequest("b", 2_000, "north");
+    var first = (Accepted) fixture.awaitResult(fixture.startSubmission(request, Optional.empty()));
+    var retry = (Accepted) fixture.awaitResult(fixture.startSubmission(request, Optional.empty()));
+
+    assertTrue(first.timing().barrierMicros() > 100_000, first::toString);
+    assertTrue(first.timing().barrierHolder().orElseThrow().gateway().startsWith("gateway-"));
+    assertEquals(0, retry.timing().barrierMicros());
+    assertEquals(
+        Optional.of(first.timing()),
+        fixture
+            .runQuery(new DispatchRequest.FindOutcome("b"), DispatchReply.Events.class)
+            .timing());
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.message.BarrierWait;
 import com.rubicell.dispatch.market.MarketLeader;
+import com.rubicell.dispatch.query.AcknowledgementTimings;
 import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchEvent.Decision;
@@ -63,7 +64,7 @@ public final class InstructionProcessor {
   private record DecisionTimes(long arrivalNanos, long startNanos, long endNanos) {}
 
   private final LeaderLog log;
-  private final SlowInstructionLog slowLog;
+  private final AcknowledgementTimings timings;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final AppendedDecisions appended;
@@ -82,8 +83,8 @@ public final class InstructionProcessor {
       DeliveryCoordinator delivery,
       SealCoordinator seals,
       Splitter splitter,
-      SlowInstructionLog slowLog) {
-    this.slowLog = slowLog;
+      AcknowledgementTimings timings) {
+    this.timings = timings;
     this.log = log;
     this.state = state;
     this.delivery = delivery;
@@ -310,7 +311,7 @@ public final class InstructionProcessor {
                   (appliedNanos - times.endNanos()) / 1000,
                   (log.getMonotonicNanos() - appliedNanos) / 1000,
                   wait.holder().map(this::describeHolder));
-          slowLog.recordAcknowledgement(
+          timings.recordAcknowledgement(
               ((Decision) acceptance).instructionId(), status.index(), timing);
           responder.accept(
               new DispatchReply.Accepted(
@@ -320,6 +321,7 @@ public final class InstructionProcessor {
                   span.startMillis(),
                   span.endMillis(),
                   wait.micros(),
+                  timing,
                   isUnsent,
                   acceptance.change(),
                   state.createIdTable(acceptance.change())));

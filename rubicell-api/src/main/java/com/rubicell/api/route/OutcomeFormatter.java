@@ -10,6 +10,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.IdTable;
+import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
@@ -41,6 +42,7 @@ public final class OutcomeFormatter {
               .put("end_at", formatTime(accepted.endMillis()))
               .put("barrier_wait_us", accepted.barrierWaitMicros())
               .put("unsent", accepted.isUnsent())
+              .<ObjectNode>set("timing", formatTiming(accepted.timing()))
               .<ObjectNode>setAll(ScheduleFormatter.formatChange(accepted.change(), accepted.ids()))
               .set(
                   "receipt",
@@ -112,6 +114,7 @@ public final class OutcomeFormatter {
     if (reply.unsentIndexes().contains(status.index())) {
       json.put("unsent", true);
     }
+    reply.timing().ifPresent(timing -> json.set("timing", formatTiming(timing)));
     switch (status.event()) {
       case DispatchEvent.InstructionAccepted accepted -> {
         json.put("start_at", formatTime(accepted.startMillis()))
@@ -164,6 +167,28 @@ public final class OutcomeFormatter {
               .put("sha256", statement.digest().toHex());
     }
     return json;
+  }
+
+  private static ObjectNode formatTiming(InstructionTiming timing) {
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("queue_us", timing.queueMicros())
+            .put("split_us", timing.splitMicros())
+            .put("commit_us", timing.commitMicros())
+            .put("barrier_us", timing.barrierMicros());
+    timing.barrierHolder().ifPresent(holder -> putHolder(json.putObject("barrier_holder"), holder));
+    return json;
+  }
+
+  private static void putHolder(ObjectNode json, InstructionTiming.BarrierHolder holder) {
+    json.put("gateway", holder.gateway());
+    if (!holder.regionId().isEmpty()) {
+      json.put("region_id", holder.regionId());
+    }
+    if (holder.linkClass() != 0) {
+      json.put("link_class", holder.linkClass());
+    }
   }
 
   static String formatTime(long unixMillis) {

@@ -58,6 +58,11 @@ public record InstructionResult(Status status, JsonNode body) {
     return body.path("barrier_wait_us").asLong();
   }
 
+  /** Returns the stages of the accepted attempt, or {@link StageTimes#NONE}. */
+  public StageTimes getStageTimes() {
+    return StageTimes.fromJson(body.path("timing"));
+  }
+
   /** Returns whether the accepted instruction had already ended without reaching any battery. */
   public boolean isUnsent() {
     return body.path("unsent").asBoolean();

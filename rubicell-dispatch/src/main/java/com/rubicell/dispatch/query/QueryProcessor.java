@@ -16,6 +16,7 @@ import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.SpanInForce;
@@ -65,6 +66,7 @@ public final class QueryProcessor {
   private final SealCoordinator seals;
   private final RegionConditions conditions;
   private final ParallelLoop parallelLoop;
+  private final AcknowledgementTimings timings;
 
   private final PacedQueue generalQueries = new PacedQueue();
 
@@ -164,7 +166,9 @@ public final class QueryProcessor {
       DeliveryCoordinator delivery,
       SealCoordinator seals,
       RegionConditions conditions,
-      ParallelLoop parallelLoop) {
+      ParallelLoop parallelLoop,
+      AcknowledgementTimings timings) {
+    this.timings = timings;
     this.parallelLoop = parallelLoop;
     this.conditions = conditions;
     this.log = log;
@@ -266,13 +270,18 @@ public final class QueryProcessor {
   private DispatchReply createReply(DispatchRequest.Query query) {
     EventStore events = state.getEvents();
     return switch (query) {
-      case DispatchRequest.FindOutcome(String instructionId) ->
-          describeEvents(events.findDecision(instructionId).stream().toList());
+      case DispatchRequest.FindOutcome(String instructionId) -> {
+        Optional<EventStatus> decision = events.findDecision(instructionId);
+        yield describeEvents(
+            decision.stream().toList(),
+            decision.map(EventStatus::index).flatMap(timings::findTiming));
+      }
       case DispatchRequest.ListEvents(Optional<Long> afterIndex, int limit) ->
           describeEvents(
               afterIndex.isPresent()
                   ? limitPage(events.listEventsAfter(afterIndex.get(), limit))
-                  : limitPage(events.listLatestEvents(limit).reversed()).reversed());
+                  : limitPage(events.listLatestEvents(limit).reversed()).reversed(),
+              Optional.empty());
       case DispatchRequest.GetFleet fleetQuery -> describeFleet(fleetQuery);
       case DispatchRequest.GetSchedule(String regionId) -> describeSchedule(regionId);
       case DispatchRequest.FindBatteries(List<String> batteryIds) ->
@@ -337,7 +346,8 @@ public final class QueryProcessor {
         + regionCount * MAX_REGION_ID_BYTES;
   }
 
-  private DispatchReply.Events describeEvents(List<EventStatus> events) {
+  private DispatchReply.Events describeEvents(
+      List<EventStatus> events, Optional<InstructionTiming> timing) {
     List<EventStatus> page = new ArrayList<>();
     for (EventStatus status : events) {
       page.add(
@@ -361,7 +371,8 @@ public final class QueryProcessor {
                         LongStream.concat(
                             status.getChange().streamInstructionIndexes(),
                             status.spans().stream().mapToLong(SpanInForce::cutIndex)))),
-        page.stream().map(EventStatus::index).filter(state.getUnsent()::isUnsent).toList());
+        page.stream().map(EventStatus::index).filter(state.getUnsent()::isUnsent).toList(),
+        timing);
   }
 
   private static int countRows(EventStatus status) {

@@ -35,6 +35,7 @@ public sealed interface DispatchReply
    * The acknowledgement: the entry is committed and has passed the barrier. A cancellation starts
    * and ends at its entry's time.
    *
+   * @param timing the stages of the attempt that this answers
    * @param isUnsent whether the instruction has already ended without reaching any battery
    */
   record Accepted(
@@ -44,6 +45,7 @@ public sealed interface DispatchReply
       long startMillis,
       long endMillis,
       long barrierWaitMicros,
+      @Since(6) InstructionTiming timing,
       boolean isUnsent,
       ScheduleChange change,
       IdTable ids)
@@ -109,6 +111,8 @@ public sealed interface DispatchReply
    * @param expiredIndex the highest index of an event that is no longer retained, or 0
    * @param lastIndex the index of the last entry, of any type, at journal time {@code timeMillis}
    * @param unsentIndexes those of {@code events} that ended without reaching any battery
+   * @param timing in the answer to a {@link DispatchRequest.FindOutcome}, the stages of the first
+   *     acknowledgement by this leader, while it retains them
    */
   record Events(
       List<EventStatus> events,
@@ -116,7 +120,8 @@ public sealed interface DispatchReply
       long lastIndex,
       long timeMillis,
       IdTable ids,
-      @Since(4) List<Long> unsentIndexes)
+      @Since(4) List<Long> unsentIndexes,
+      @Since(6) Optional<InstructionTiming> timing)
       implements DispatchReply {}
 
   /**

@@ -7,6 +7,7 @@ import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.InstructionResult.Status;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.client.operator.StageTimes;
 import com.rubicell.loadtest.history.InstructionRecord;
 import com.rubicell.loadtest.history.InstructionRecord.Answer;
 import com.rubicell.loadtest.workload.ScheduledInstruction;
@@ -66,6 +67,7 @@ final class OperatorConnection implements AutoCloseable {
         body.path("index").asLong(),
         body.path("entry_hash").asText(),
         0,
+        StageTimes.NONE,
         parseSpan(body),
         parseParts(body, "displaced"),
         parseParts(body, "spans"));
@@ -92,6 +94,7 @@ final class OperatorConnection implements AutoCloseable {
         result.getIndex(),
         receipt.path("entry_hash").asText(),
         result.getBarrierWaitMicros(),
+        result.getStageTimes(),
         parseSpan(result.body()),
         parseParts(result.body(), "displaced"),
         List.of());

@@ -72,6 +72,7 @@ public final class HistoryChecker {
     }
     summary.set("ack_ms", answers.toJson());
     summary.set("commit_ms", commits.toJson());
+    summary.set("ack_stages", AcknowledgementStages.summarizeStages(records));
     return summary;
   }
 

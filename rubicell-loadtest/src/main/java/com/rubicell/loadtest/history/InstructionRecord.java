@@ -3,6 +3,7 @@ package com.rubicell.loadtest.history;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rubicell.client.operator.InstructionResult.Status;
+import com.rubicell.client.operator.StageTimes;
 import com.rubicell.loadtest.workload.ScheduledInstruction;
 import com.rubicell.model.dispatch.Span;
 import java.util.List;
@@ -25,6 +26,7 @@ public record InstructionRecord(
       long index,
       String entryHash,
       long barrierWaitMicros,
+      StageTimes stageTimes,
       Span ownSpan,
       List<SpanPart> displaced,
       List<SpanPart> inForce) {
@@ -38,6 +40,7 @@ public record InstructionRecord(
           index,
           entryHash,
           barrierWaitMicros,
+          StageTimes.NONE,
           new Span(0, 0),
           List.of(),
           List.of());

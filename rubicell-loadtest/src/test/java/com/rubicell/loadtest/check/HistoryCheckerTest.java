@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.InstructionResult.Status;
+import com.rubicell.client.operator.StageTimes;
 import com.rubicell.loadtest.check.PublishedJournal.Decision;
 import com.rubicell.loadtest.check.PublishedJournal.SetpointColumn;
 import com.rubicell.loadtest.check.Violations.Kind;
@@ -434,7 +435,16 @@ final class HistoryCheckerTest {
           id,
           offsetMillis,
           startDelayMillis,
-          new Answer(Status.ACCEPTED, "", index, "hash", 40_000, span, displaced, List.of()));
+          new Answer(
+              Status.ACCEPTED,
+              "",
+              index,
+              "hash",
+              40_000,
+              StageTimes.NONE,
+              span,
+              displaced,
+              List.of()));
       decisions.add(new Decision(id, index, "hash", true));
       addColumn(index, index, offsetMillis, 500);
     }
@@ -445,7 +455,16 @@ final class HistoryCheckerTest {
           cutSpans(
               (olderIndex, older) -> olderIndex == targetIndex ? older.endAt(offsetMillis) : older);
       var answer =
-          new Answer(Status.ACCEPTED, "", index, "hash", 0, new Span(0, 0), displaced, List.of());
+          new Answer(
+              Status.ACCEPTED,
+              "",
+              index,
+              "hash",
+              0,
+              StageTimes.NONE,
+              new Span(0, 0),
+              displaced,
+              List.of());
       long nanos = startEpochNanos + offsetMillis * 1_000_000L;
       records.add(
           new InstructionRecord(
@@ -507,6 +526,7 @@ final class HistoryCheckerTest {
           first.index(),
           first.entryHash(),
           0,
+          StageTimes.NONE,
           first.ownSpan(),
           first.displaced(),
           inForce);

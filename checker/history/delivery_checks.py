@@ -170,7 +170,14 @@ def check_idle_and_continued(history: History, journal: Journal, report: Report)
             if running and placement and (placement.region_id, placement.offset) == (region_id, offset):
                 is_constant = all(power_w for _, power_w in running.profile)
                 seen_s = min(running.followed_until, end_ms / 1000) - running.received_at
-                is_wrong = is_constant and running.followed_until >= end_ms / 1000 and seen_s > 3
+                # The release of an earlier entry may still have been on its way when this entry was replaced.
+                is_released = any(
+                    running.setpoint_index < item.setpoint_index < index
+                    and item.received_at < record.time_ms / 1000
+                    and not any(power_w for _, power_w in item.profile)
+                    for item in followed[battery_id]
+                )
+                is_wrong = is_constant and running.followed_until >= end_ms / 1000 and seen_s > 3 and not is_released
                 require(not is_wrong, "P1_WRONG_IDLE", battery_id, record, running, f"{split.time_ms=} {end_ms=}")
         for offset in iterate_bits(record.continued_bits):
             report.counts["recorded_continued"] += 1

@@ -83,7 +83,7 @@ class Audit:
         self._seals: dict[int, Seal] = {}
         self._journaled_digests: set[JournaledDigest] = set()
 
-    def verify_bundle(self, bundle: Bundle) -> Revision:
+    def verify_bundle(self, bundle: Bundle) -> Replay:
         # Read before the replay, so that a missing file is reported at once.
         envelope, frontier, checkpoint = (
             bundle.read_file(name, MAX_TRUST_FILE_BYTES)
@@ -103,7 +103,11 @@ class Audit:
             self._receipts.examine_replay(replay)
         self._record_replay(bundle, replay)
         self._baselines.add_replay(bundle, replay)
-        return replay.revision
+        return replay
+
+    def list_digests(self, period: int) -> list[bytes]:
+        """Return the statement digests of `period` by revision, up to the latest that was verified."""
+        return [summary.digest for summary in self._periods[period].revisions] if period in self._periods else []
 
     def _take_last_replay(self) -> Replay | None:
         replay, self._last_replay = self._last_replay, None

@@ -116,6 +116,7 @@ class Battery:
     rating_changes: tuple[tuple[int, tuple[int, int]], ...] = ()
     """The first Unix second and the rating of each change within the period, in journal order."""
     move_period: int = MIN_PERIOD
+    household_id: str = ""
 
     def get_rating(self, second: int) -> tuple[int, int]:
         result = self.rating
@@ -204,10 +205,13 @@ class Registry:
                 require(self._first_version_2_period is None, "a rating restatement cannot follow a /2 ruleset")
                 self._apply_restatement(reader)
             case EntryType.HOUSEHOLD_CHANGE:
-                self._read_future_period(reader, entry.header, min_period_count=0)
+                effective_period = self._read_future_period(reader, entry.header, min_period_count=0)
                 batteries = self._read_batteries(reader)
                 household_ids = reader.read_list(lambda: reader.read_id(allow_empty=True))
                 require_equal("count of household_ids", len(household_ids), len(batteries))
+                if effective_period <= self.period:
+                    for battery, household_id in zip(batteries, household_ids):
+                        battery.household_id = household_id
             case entry_type:
                 raise VerificationError(f"type {entry_type} cannot follow genesis in the registry")
         reader.require_end()

@@ -137,7 +137,7 @@ def create_report(arguments: argparse.Namespace, directories: list[Path]) -> Jso
     audit = Audit(trust, arguments.ruleset or [], checkpoint, receipt_audit)
     for number, directory in enumerate(directories, 1):
         with prefix_errors(directory):
-            revision = audit.verify_bundle(Bundle(directory))
+            revision = audit.verify_bundle(Bundle(directory)).revision
         summary = "period {period} ({period_start}) revision {revision}: net {net_pence} pence".format(
             **revision.document
         )

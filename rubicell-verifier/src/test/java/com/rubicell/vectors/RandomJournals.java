@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.RatingChange;
@@ -42,6 +43,7 @@ public final class RandomJournals {
   private static final int UPGRADE_SEAL = 2;
   private static final int MAX_EVENTS_PER_SEAL = 40;
   private static final List<String> REGION_IDS = List.of("north", "South", "-east", "west_2");
+  private static final List<String> HOUSEHOLD_IDS = List.of("", "-a", "B", "b", "b-1", "_", "7");
   private static final List<String> START_TIMES =
       List.of(
           "2021-10-30T22:59:00Z",
@@ -62,6 +64,7 @@ public final class RandomJournals {
   private final int lastAlgorithmVersion;
 
   private RulesetTimeline rulesets = new RulesetTimeline();
+  private boolean hasHouseholds;
 
   private RandomJournals(
       long seed, int firstAlgorithmVersion, int lastAlgorithmVersion, Consumer<Entry> consumer) {
@@ -105,6 +108,17 @@ public final class RandomJournals {
     new RandomJournals(seed, 4, 4, consumer).writeRanges();
   }
 
+  /**
+   * Adds household changes. Of each four seeds, two follow the baseline rule, one has {@code
+   * pay-as-instructed/3}, and one starts with version 1 and continues with version 2.
+   */
+  public static void writeHouseholdJournals(long seed, Consumer<Entry> consumer) {
+    int version = List.of(2, 4, 4, 3).get(Math.floorMod(seed, 4));
+    var generator = new RandomJournals(seed, version == 2 ? 1 : version, version, consumer);
+    generator.hasHouseholds = true;
+    generator.writeRanges();
+  }
+
   private void writeRanges() {
     enrolBatteries();
     for (int seal = 0; seal < SEAL_COUNT; seal++) {
@@ -139,7 +153,20 @@ public final class RandomJournals {
     journals.appendEntry(seal);
   }
 
+  private void changeHouseholds() {
+    int[] batteries = random.ints(random.nextInt(1, 6), 0, shardByBattery.size()).toArray();
+    journals.appendEntry(
+        new HouseholdChange(
+            CALLER,
+            getCurrentPeriod() + random.nextInt(3),
+            batteries,
+            IntStream.of(batteries).mapToObj(_ -> selectValue(HOUSEHOLD_IDS)).toList()));
+  }
+
   private void writeEvent() {
+    if (hasHouseholds && random.nextInt(4) == 0) {
+      changeHouseholds();
+    }
     long futurePeriod = getCurrentPeriod() + random.nextInt(1, 4);
     int[] batteries = {random.nextInt(shardByBattery.size())};
     switch (random.nextInt(lastAlgorithmVersion == 1 ? 32 : lastAlgorithmVersion < 4 ? 38 : 46)) {

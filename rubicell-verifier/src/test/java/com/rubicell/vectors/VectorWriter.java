@@ -60,6 +60,9 @@ public final class VectorWriter {
       case String _ when name.startsWith("baselines-") ->
           RandomJournals.writeBaselineJournals(
               Long.parseLong(name.substring("baselines-".length())), settler::appendEntry);
+      case String _ when name.startsWith("payout-") ->
+          RandomJournals.writeHouseholdJournals(
+              Long.parseLong(name.substring("payout-".length())), settler::appendEntry);
       case String _ when name.startsWith("homes-") ->
           HouseholdJournals.writeJournals(
               Long.parseLong(name.substring("homes-".length())),

@@ -2,6 +2,7 @@ package com.rubicell.gateway;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.gateway.delivery.BatterySession;
+import com.rubicell.gateway.delivery.SessionPrefetcher;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
@@ -48,6 +49,11 @@ final class Device {
 
   @Nullable BatterySession findSession(int slot) {
     return slot < sessions.length ? sessions[slot] : null;
+  }
+
+  long prefetchState() {
+    BatterySession session = sessions[0];
+    return allowanceBytes + (session == null ? 0 : SessionPrefetcher.prefetchReportState(session));
   }
 
   private boolean isAttaching(int slot) {

@@ -41,6 +41,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   private static final int FAILOVER_INTERVAL_MILLIS = 5000;
   private static final int PING_RESPONSE_INTERVAL_MILLIS = 2000;
 
+  /** No PUBACK waits beyond this time after the last write, because a client pings at 3,250 ms. */
+  private static final int MAX_SILENCE_MILLIS = 3000;
+
   /** The time after which a client with an unacknowledged message changes gateway. */
   private static final int MAX_ATTACHING_GRANT_AGE_MILLIS = 6000;
 
@@ -83,7 +86,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   private boolean isSuspended;
   private boolean isTimeScheduled;
   private boolean checksReasonCodes;
+  private long certificateExpirySecond = Long.MAX_VALUE;
   private long inputMillis;
+  private long outputMillis;
   private long timeSentMillis;
   private long nextFailoverMillis;
   private long nextPingResponseMillis;
@@ -150,6 +155,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
       return;
     }
     hasOutput = false;
+    outputMillis = gateway.getTickMillis();
     publishCommands();
     flushPackets();
     gateway.counters.incrementLocal(GatewayCounter.SOCKET_WRITES);
@@ -198,7 +204,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
     writeAcknowledgement(packetId);
     if (delayMillis > 0 && isSubscriber() && !getDevice().isHub) {
       hasOutput = true;
-      gateway.writes.deferFlush(getDevice(), delayMillis);
+      gateway.writes.deferFlush(
+          getDevice(),
+          Math.min(delayMillis, outputMillis + MAX_SILENCE_MILLIS - gateway.getTickMillis()));
     } else {
       scheduleFlush();
     }
@@ -278,7 +286,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   }
 
   void checkTimers(long nowMillis) {
-    checkCertificate();
+    if (System.currentTimeMillis() / 1000 >= certificateExpirySecond) {
+      checkCertificate();
+    }
     trimBuffers();
     responder.checkBlocked(nowMillis);
     long timeoutMillis =
@@ -324,6 +334,28 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
     } finally {
       gateway.delivery.endInput();
     }
+  }
+
+  @Override
+  public long prefetchInputState() {
+    return inputMillis
+        + id
+        + limiter.prefetchState()
+        + responder.prefetchState()
+        + (device == null ? 0 : device.prefetchState());
+  }
+
+  /** As {@link #prefetchInputState}, for the answer to a message. */
+  long prefetchAnswerState() {
+    return responder.prefetchState() + prefetchOutputBuffer() + (device == null ? 0 : device.index);
+  }
+
+  /** As {@link #prefetchInputState}, for {@link #flushOutput}. */
+  long prefetchOutputState() {
+    return commands.getLength()
+        + prefetchOutputBuffer()
+        + prefetchStream()
+        + (device == null ? 0 : device.index);
   }
 
   @Override
@@ -418,6 +450,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
     certificateSummary =
         certificate == null ? null : CertificateSummary.fromCertificate(certificate);
     certificate = null;
+    if (certificateSummary != null) {
+      certificateExpirySecond = certificateSummary.expirySecond();
+    }
     checkCertificate();
     if (isClosed()) {
       return;

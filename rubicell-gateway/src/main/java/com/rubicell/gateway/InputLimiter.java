@@ -43,6 +43,10 @@ final class InputLimiter {
         Math.min(device.creditedReadingCount + readingCount, WINDOW_READING_COUNT);
   }
 
+  long prefetchState() {
+    return levelBytes;
+  }
+
   void chargePacket(int byteCount, Device device, long nowMillis) {
     long bytesPerSecond = computeBytesPerSecond(device);
     long costBytes = (long) byteCount + PACKET_COST_BYTES;

@@ -53,6 +53,12 @@ final class MessageResponder {
     this.connection = connection;
   }
 
+  long prefetchState() {
+    return unansweredPacketIds.contains(NO_PACKET_ID)
+        ? 0
+        : pendingRejections.size() + withheldRejections.size();
+  }
+
   /** Counts a received message, or returns false if it must be ignored. */
   boolean admitMessage(int packetId, boolean isResend) {
     if (packetId == NO_PACKET_ID) {

@@ -314,6 +314,12 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   @Override
+  public long prefetchState(long token) {
+    DeviceConnection connection = gateway.findConnection(getConnectionId(token));
+    return connection == null ? 0 : connection.prefetchAnswerState();
+  }
+
+  @Override
   public boolean deferStalledReading(long token, boolean backlog) {
     DeviceConnection connection = gateway.findConnection(getConnectionId(token));
     if (connection == null

@@ -7,6 +7,7 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.protocol.Environment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +46,11 @@ final class WriteScheduler implements BatterySink {
   /** By device index. Scanning this array costs less than keeping a timer for each device. */
   private long[] deadlinesMillis = new long[0];
 
+  private final IntArrayList dueIndexes = new IntArrayList();
   private long tickMillis;
+
+  @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
+  private long prefetchSum;
 
   /** When {@link #flushQueue} was last empty. */
   private long queueStartMillis;
@@ -120,6 +125,11 @@ final class WriteScheduler implements BatterySink {
   }
 
   @Override
+  public void setInputUrgent(boolean isUrgent) {
+    ByteStream.setInputUrgent(isUrgent);
+  }
+
+  @Override
   public void flush() {
     if (!slice.isEmpty()) {
       isFanOutActive = slice.size() >= SLICE_CONNECTION_COUNT;
@@ -176,13 +186,18 @@ final class WriteScheduler implements BatterySink {
     for (int index = 0; index < deadlinesMillis.length; index++) {
       if (deadlinesMillis[index] <= dueMillis) {
         deadlinesMillis[index] = NO_DEADLINE;
-        Device device = devices.findDevice(index);
-        DeviceConnection connection = device == null ? null : device.findSubscriber();
-        if (connection != null) {
-          scheduleFlush(connection);
-        }
+        dueIndexes.add(index);
       }
     }
+    // This loop has no unpredictable branch, so its cache misses overlap.
+    for (int position = 0; position < dueIndexes.size(); position++) {
+      Device device = devices.findDevice(dueIndexes.getInt(position));
+      DeviceConnection connection = device == null ? null : device.findSubscriber();
+      if (connection != null) {
+        scheduleFlush(connection);
+      }
+    }
+    dueIndexes.clear();
   }
 
   private void addToSlice(DeviceConnection connection) {
@@ -193,6 +208,11 @@ final class WriteScheduler implements BatterySink {
   }
 
   private void writeSlice() {
+    long sum = 0;
+    for (int index = 0; index < slice.size(); index++) {
+      sum += slice.get(index).prefetchOutputState();
+    }
+    prefetchSum = sum;
     for (DeviceConnection connection : slice) {
       connection.isInSlice = false;
       connection.flushOutput();

@@ -15,10 +15,24 @@ class BatchedAcknowledgementTest {
   private final JsonClient battery = JsonClient.connectSubscriber(fixture, "battery:b1");
   private boolean answersProbes;
   private int renewalCount;
+  private int phaseMillis = 900;
 
   @Test
   void sendsThreeAcknowledgementsTogetherWithinFourSeconds() {
     assertEquals(List.of(0, 0, 3), sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 3));
+  }
+
+  /** The client would otherwise send a PINGREQ, which costs a read and a write. */
+  @Test
+  void writesEveryThreeSecondsToABatteryThatReportsEarly() {
+    phaseMillis = 300;
+    answersProbes = true;
+    sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 66);
+    int previousWriteCount = battery.getGatewayWriteCount();
+
+    sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 24);
+
+    assertEquals(8, battery.getGatewayWriteCount() - previousWriteCount);
   }
 
   @Test
@@ -68,10 +82,12 @@ class BatchedAcknowledgementTest {
             .formatted(command.get("setpoint_index"), command.get(deadlineKey), result));
   }
 
-  /** Reports 900 ms after each second, and returns the PUBACKs in the second after each report. */
+  /**
+   * Reports at the phase of each second, and returns the PUBACKs in the second after each report.
+   */
   private List<Integer> sendReports(int features, int reportCount) {
     fixture.simulation.runFor(
-        Duration.ofMillis((1900 - fixture.simulation.getTimeMillis() % 1000) % 1000));
+        Duration.ofMillis((1000 + phaseMillis - fixture.simulation.getTimeMillis() % 1000) % 1000));
     List<Integer> acknowledgementCounts = new ArrayList<>();
     for (int index = 0; index < reportCount; index++) {
       battery.sendReport(

@@ -38,6 +38,8 @@ public final class ReadingUploader {
    */
   private static final int STALL_TICK_COUNT = 60;
 
+  private static final int PREFETCH_ROW_COUNT = 64;
+
   private record ShardQueues(int journalId, UploadQueue live, UploadQueue backlog) {}
 
   private final Environment environment;
@@ -52,6 +54,9 @@ public final class ReadingUploader {
   private long committedCount;
   private long duplicateCount;
   private long refusedCount;
+
+  @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
+  private long prefetchSum;
 
   public ReadingUploader(
       Environment environment,
@@ -248,6 +253,9 @@ public final class ReadingUploader {
       detectConflicts(upload, duplicateRows);
     }
     for (int row = 0; row < upload.slotByRow.length; row++) {
+      if (row % PREFETCH_ROW_COUNT == 0) {
+        prefetchSubmissions(upload.slotByRow, row);
+      }
       int batteryIndex = upload.message.batteryIndexes()[row];
       if (duplicateRows.get(row)) {
         duplicateCount++;
@@ -258,6 +266,21 @@ public final class ReadingUploader {
         submissions.resolveReading(upload.slotByRow[row]);
       }
     }
+  }
+
+  private void prefetchSubmissions(int[] slotByRow, int firstRow) {
+    long sum = 0;
+    int previousSlot = UploadQueue.NO_SLOT;
+    for (int row = firstRow;
+        row < Math.min(firstRow + PREFETCH_ROW_COUNT, slotByRow.length);
+        row++) {
+      int slot = slotByRow[row];
+      if (slot != previousSlot && slot != UploadQueue.NO_SLOT) {
+        sum += listener.prefetchState(submissions.getToken(slot));
+      }
+      previousSlot = slot;
+    }
+    prefetchSum = sum;
   }
 
   /** The duplicates in the answer to a repeated upload or a resend may be its own first copy. */

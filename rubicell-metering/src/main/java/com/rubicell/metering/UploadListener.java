@@ -25,6 +25,14 @@ public interface UploadListener {
    */
   void handleReadingsCommitted(long token);
 
+  /**
+   * Reads a field of each cache line that {@link #handleReadingsCommitted} will need, and returns
+   * their sum. The cache misses of consecutive calls overlap.
+   */
+  default long prefetchState(long token) {
+    return 0;
+  }
+
   /** Returns whether the readings of {@code token} are live, and known not to be resent. */
   boolean isFirstTransmission(long token);
 

@@ -20,10 +20,27 @@ public interface ByteStream {
     return StreamPoller.getVisitCount();
   }
 
+  /** Sets whether input must be read at once. Otherwise a busy event loop reads larger batches. */
+  static void setInputUrgent(boolean isUrgent) {
+    StreamPoller.setUrgent(isUrgent);
+  }
+
   /** Receives a stream's input. */
   interface Receiver {
     /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
     void receiveBytes(byte[] bytes, int length);
+
+    /**
+     * Reads a field of each cache line that {@link #receiveBytes} will need, and returns their sum.
+     *
+     * <p>With thousands of connections each of those lines is a cache miss. The CPU overlaps the
+     * misses of a loop that does only this, but not those of a system call's or a handler's code.
+     * The caller must store the sum, or the compiler removes the reads. See {@code
+     * journal/gateway-cost.md}.
+     */
+    default long prefetchInputState() {
+      return 0;
+    }
 
     /** Must close the stream. */
     void handleFailure(Throwable cause);
@@ -39,6 +56,11 @@ public interface ByteStream {
 
   /** Sends at once what the socket takes, and copies the rest. Does nothing on a closed stream. */
   void sendBytes(byte[] bytes, int length);
+
+  /** As {@link Receiver#prefetchInputState}, for {@link #sendBytes}. */
+  default long prefetchOutputState() {
+    return 0;
+  }
 
   /**
    * Asks TCP to acknowledge the next input in the segment of its answer, where the platform allows.

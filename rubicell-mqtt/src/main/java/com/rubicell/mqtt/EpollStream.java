@@ -90,6 +90,20 @@ final class EpollStream implements ByteStream {
   }
 
   @Override
+  public long prefetchOutputState() {
+    return prefetchState(/* isOutput= */ true);
+  }
+
+  long prefetchInputState() {
+    return prefetchState(/* isOutput= */ false)
+        + (receiver == null ? 0 : receiver.prefetchInputState());
+  }
+
+  private long prefetchState(boolean isOutput) {
+    return socket.intValue() + (tls == null || isClosed ? 0 : tls.prefetchState(isOutput));
+  }
+
+  @Override
   public void delayAcknowledgements() {
     try {
       if (!isClosed) {

@@ -131,6 +131,16 @@ public abstract class MqttConnection implements ByteStream.Receiver {
     }
   }
 
+  /** Prefetches what writing a packet needs; see {@link #prefetchInputState}. */
+  protected final long prefetchOutputBuffer() {
+    return output[Math.min(outputLength, output.length - 1)];
+  }
+
+  /** See {@link ByteStream#prefetchOutputState}. */
+  protected final long prefetchStream() {
+    return stream.prefetchOutputState();
+  }
+
   /** See {@link ByteStream#delayAcknowledgements}. */
   public final void delayAcknowledgements() {
     stream.delayAcknowledgements();

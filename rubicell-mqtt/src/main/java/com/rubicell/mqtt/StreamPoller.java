@@ -19,6 +19,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ final class StreamPoller implements EpollIoHandle {
   private static final long POLLING_LEVEL_NANOS = 16 * MAX_EVENT_INTERVAL_NANOS;
 
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
+
+  /** While no input is urgent. A larger batch overlaps more cache misses, and shares a wake-up. */
+  private static final long BATCHING_POLL_INTERVAL_NANOS = 5_000_000;
 
   private static final long YIELD_INTERVAL_NANOS = 1_000_000;
 
@@ -83,6 +87,11 @@ final class StreamPoller implements EpollIoHandle {
   private int writeCount;
   private long nextYieldNanos = lastPollNanos;
   private boolean isPolling;
+  private boolean isUrgent = true;
+  private @Nullable Future<?> nextPoll;
+
+  @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
+  private long prefetchSum;
 
   private int streamCount;
   private int suspendedCount;
@@ -122,6 +131,16 @@ final class StreamPoller implements EpollIoHandle {
     return poller == null
         ? 0
         : Math.max(0, getCurrentLagNanos() - (System.nanoTime() - poller.lastPollNanos));
+  }
+
+  static void setUrgent(boolean isUrgent) {
+    StreamPoller poller = POLLERS.getIfExists();
+    if (poller != null && poller.isUrgent != isUrgent) {
+      poller.isUrgent = isUrgent;
+      if (isUrgent && poller.nextPoll != null && poller.nextPoll.cancel(false)) {
+        poller.schedulePoll(0);
+      }
+    }
   }
 
   static long getVisitCount() {
@@ -186,6 +205,7 @@ final class StreamPoller implements EpollIoHandle {
   }
 
   private void pollStreams() {
+    nextPoll = null;
     if (!epoll.isOpen()) {
       return;
     }
@@ -193,13 +213,18 @@ final class StreamPoller implements EpollIoHandle {
       batchStartNanos = System.nanoTime();
       eventCount = readEvents();
       nextEventIndex = 0;
+      prefetchStreams();
     }
     int handledCount = handleEvents();
 
     long nowNanos = System.nanoTime();
-    levelNanos = Math.max(0, levelNanos - (nowNanos - lastPollNanos));
+    // Events of a polling interval arrived during it, and those of a wake-up at its end.
+    long arrivedNanos = handledCount * MAX_EVENT_INTERVAL_NANOS;
     levelNanos =
-        Math.min(levelNanos + handledCount * MAX_EVENT_INTERVAL_NANOS, 2 * POLLING_LEVEL_NANOS);
+        Math.clamp(
+            levelNanos + arrivedNanos - (nowNanos - lastPollNanos),
+            isPolling ? 0 : Math.min(arrivedNanos, 2 * POLLING_LEVEL_NANOS),
+            2 * POLLING_LEVEL_NANOS);
     lastPollNanos = nowNanos;
     if (nextEventIndex == eventCount) {
       recordFinishedBatch();
@@ -212,10 +237,30 @@ final class StreamPoller implements EpollIoHandle {
     boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
     if (isPolling) {
       yieldIfBusy(hasInput, nowNanos);
-      var _ =
-          eventLoop.schedule(
-              this::pollStreams, hasInput ? 0 : POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+      schedulePoll(hasInput ? 0 : getPollIntervalNanos());
     }
+  }
+
+  private long getPollIntervalNanos() {
+    return isUrgent ? POLL_INTERVAL_NANOS : BATCHING_POLL_INTERVAL_NANOS;
+  }
+
+  private void schedulePoll(long delayNanos) {
+    nextPoll = eventLoop.schedule(this::pollStreams, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void prefetchStreams() {
+    long sum = 0;
+    for (int index = 0; index < eventCount; index++) {
+      EpollStream stream = findStream(index);
+      sum += stream == null ? 0 : stream.prefetchInputState();
+    }
+    prefetchSum = sum;
+  }
+
+  private @Nullable EpollStream findStream(int eventIndex) {
+    return streamsByDescriptor[
+        events.get(JAVA_INT, (long) eventIndex * EVENT_BYTES + DESCRIPTOR_OFFSET)];
   }
 
   /**
@@ -229,7 +274,7 @@ final class StreamPoller implements EpollIoHandle {
         hasTime = System.nanoTime() - startNanos < MAX_TURN_NANOS) {
       long offset = (long) nextEventIndex * EVENT_BYTES;
       // The stream may have been closed or replaced since the event, and a read never blocks.
-      EpollStream stream = streamsByDescriptor[events.get(JAVA_INT, offset + DESCRIPTOR_OFFSET)];
+      EpollStream stream = findStream(nextEventIndex);
       boolean hasMoreInput = stream != null && stream.handleEvent(events.get(JAVA_INT, offset));
       if (!hasMoreInput
           || startNanos - drainedNanos < MIN_DRAINING_LAG_NANOS
@@ -250,7 +295,8 @@ final class StreamPoller implements EpollIoHandle {
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   private void yieldIfBusy(boolean hasInput, long nowNanos) {
     if (!hasInput && writeCount < MIN_BUSY_WRITE_COUNT) {
-      nextYieldNanos = nowNanos + POLL_INTERVAL_NANOS / 2 + YIELD_INTERVAL_NANOS;
+      nextYieldNanos =
+          nowNanos + getPollIntervalNanos() - POLL_INTERVAL_NANOS / 2 + YIELD_INTERVAL_NANOS;
     } else if (nowNanos - nextYieldNanos > 0 && nowNanos - drainedNanos < MAX_YIELDING_LAG_NANOS) {
       Thread.yield();
       nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;

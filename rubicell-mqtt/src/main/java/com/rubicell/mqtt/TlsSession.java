@@ -65,6 +65,11 @@ final class TlsSession {
     return byteCount;
   }
 
+  /** See {@link ByteStream.Receiver#prefetchInputState}. */
+  long prefetchState(boolean isOutput) {
+    return TlsPrefetcher.prefetchSession(sslAddress, bioAddress, isOutput);
+  }
+
   /** Returns whether the peer's close_notify alert has been decrypted. */
   boolean isInputEnded() {
     return isInputEnded;

@@ -25,6 +25,7 @@ final class BarrierReporter {
   private final GatewayClock clock;
   private final LeaderTracker leaderTracker;
   private final List<GatewayRegion> regions;
+  private final BatterySink sink;
   private final ByteArrayOutputStream linkClasses = new ByteArrayOutputStream();
   private BarrierReport report;
   private long appliedIndex;
@@ -41,12 +42,14 @@ final class BarrierReporter {
       GatewayClock clock,
       LeaderTracker leaderTracker,
       List<GatewayRegion> regions,
+      BatterySink sink,
       long incarnation) {
     this.environment = environment;
     this.settings = settings;
     this.clock = clock;
     this.leaderTracker = leaderTracker;
     this.regions = regions;
+    this.sink = sink;
     this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of(), new byte[0]);
   }
 
@@ -189,6 +192,7 @@ final class BarrierReporter {
           .findLeader(JournalIds.DISPATCH)
           .ifPresent(leader -> environment.send(leader, report));
     }
+    sink.setInputUrgent(!oldestInFlight.isEmpty());
     scheduleTimer(nextCheckMillis);
   }
 

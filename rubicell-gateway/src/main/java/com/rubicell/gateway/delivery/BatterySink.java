@@ -53,6 +53,9 @@ public interface BatterySink {
     return 0;
   }
 
+  /** Sets whether an acknowledgement waits for a confirmation, which must then be read at once. */
+  default void setInputUrgent(boolean isUrgent) {}
+
   /** Writes the queued setpoints and urgent renewals, and starts a new slice. */
   void flush();
 

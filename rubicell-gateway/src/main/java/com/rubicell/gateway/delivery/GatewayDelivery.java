@@ -75,7 +75,8 @@ public final class GatewayDelivery implements EnrolmentView {
     incarnation = environment.getRandom().nextLong();
     clock = new GatewayClock(environment, settings);
     barrierReporter =
-        new BarrierReporter(environment, settings, clock, leaderTracker, regions, incarnation);
+        new BarrierReporter(
+            environment, settings, clock, leaderTracker, regions, sink, incarnation);
     examiner = new SessionExaminer(clock, settings.deliveryWindowMillis());
     reporter =
         new GatewayReporter(

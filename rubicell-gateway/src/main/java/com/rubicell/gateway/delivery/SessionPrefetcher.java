@@ -1,0 +1,23 @@
+package com.rubicell.gateway.delivery;
+
+/** Loads the state of a session into the CPU's cache; see journal/gateway-cost.md. */
+public final class SessionPrefetcher {
+  private SessionPrefetcher() {}
+
+  /** Reads a field of each object that a report needs, and returns their sum. */
+  public static long prefetchReportState(BatterySession session) {
+    SessionTable table = session.region.table;
+    return session.statusMillis
+        + session.getEnrolment().enrolmentSecond()
+        + session.getEnrolment().formerRatings().size()
+        + session.link.getBootId()
+        + session.link.getMinRoundTripMillis()
+        + session.state.getServedIndex()
+        + session.state.sent.getSetpointIndex()
+        + session.monitor.outputWatts
+        + session.monitor.getFailedLimits()
+        + (session.identity.hasConflict(0) ? 1 : 0)
+        + table.statusDeadlinesMillis[session.row]
+        + table.states[session.row];
+  }
+}

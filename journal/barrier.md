@@ -143,6 +143,25 @@ The model now has 11,131,208 states without a violation. Three more mutations ha
 ignoring an earlier leader's (10,600), and using the rule after learning an entry of a later term (76,872). In `BarrierTest`, an instruction 100, 200
 and 260 ms into a silence waits at most 153, 53 and 1 ms, where each waited 252. The slowest acknowledgement of a failure does not change.
 
+## The previous leader's grants
+
+When the leader's site is lost, its gateways fall silent too. The new leader assumed that they had got a grant just before its first commit. So an instruction
+waited for the failure's detection, the election and that commit, 120 to 200 ms together, and then for a whole window.
+
+A grant needs a round of heartbeats that a majority answers, and that majority shares a replica with the next leader's voters. So each vote now carries the time since its
+sender last answered a round, and the window runs during the election. The candidate's own last contact would not do, because it may be the one replica that was cut off.
+
+| Rule | Counterexample without it, in states |
+|---|---|
+| A vote carries the age of its sender's last round | 8,342 |
+| A restarted replica counts from the end of its recovery | 13,808 |
+| The age is that at the vote, since a replica still answers the old leader after a pre-vote | 370,991 |
+
+The leader also no longer waits for grants that it sends after the commit, because they carry the entry. Before, a live gateway's first request to a new leader restarted its
+window, just when that gateway was busiest. The model has 9,324,502 states without a violation.
+
+In `BarrierTest`, the time from the leader's failure to the acknowledgement is now at most 253 ms. That is the floor, since a gateway that is only cut off can deliver for that long.
+
 ## Wrong guesses
 
 - The wait for confirmations was expected to be the barrier's main cost. Without link delay, the median

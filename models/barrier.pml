@@ -42,8 +42,17 @@ byte instructionTimer[2];
 byte deregistrationTimer[2];
 
 /*
- * By replica: the time left since its election or its last grant, and whether it has learned only
- * entries of its own term or earlier ones since its election.
+ * The time left since the last round of confirmation that one replica answered: a replica that is
+ * both in that round's majority and among the voters of replica 1. Its vote carries this time.
+ */
+byte voterTimer;
+#ifdef MUTATION_ROUND_AGE_FROM_PRE_VOTE
+byte preVoteTimer = NONE;
+#endif
+
+/*
+ * By replica: the time left of its own grants and, by its votes, of earlier leaders' grants; and
+ * whether it has learned only entries of its own term or earlier ones since its election.
  */
 byte grantTimer[2];
 bool isOwnTerm[2];
@@ -66,6 +75,7 @@ bool isInFlight;
 bool isUnconfirmed;
 
 #define decrement(timer) timer = (timer > 0 -> timer - 1 : 0)
+#define getRemainingTime(start) (start + WINDOW > time -> start + WINDOW - time : 0)
 #define isBlocking (isUnconfirmed && time < deadline)
 
 inline learnNextEntry(replica) {
@@ -78,7 +88,8 @@ inline learnNextEntry(replica) {
 #ifdef MUTATION_SHORT_TIMEOUT
     instructionTimer[replica] = WINDOW - 1
 #else
-    instructionTimer[replica] = WINDOW
+    /* A leader's later grants carry this entry, so they need not expire. */
+    instructionTimer[replica] = (isOwnTerm[replica] -> grantTimer[replica] : WINDOW)
 #endif
 #ifndef MUTATION_IGNORE_DEREGISTERED_GATEWAY
   :: isRegistered[knownIndex[replica] - 1] && !isRegistered[knownIndex[replica]] ->
@@ -106,6 +117,7 @@ end:
       decrement(instructionTimer[1]);
       decrement(deregistrationTimer[0]);
       decrement(deregistrationTimer[1]);
+      decrement(voterTimer);
       decrement(grantTimer[0]);
       decrement(grantTimer[1])
     }
@@ -117,14 +129,28 @@ end:
   do
   :: d_step { hasCommittedInTerm && commitIndex < MAX_INDEX; commitEntry(true) }
   :: d_step { hasCommittedInTerm && commitIndex < MAX_INDEX; commitEntry(false) }
+  :: d_step { /* The voter restarts, and forgets the time of its last round. */
+      leader == 0;
+#ifdef MUTATION_RESTARTED_VOTER_REPORTS_NO_ROUND
+      voterTimer = 0
+#else
+      voterTimer = WINDOW
+#endif
+    }
+#ifdef MUTATION_ROUND_AGE_FROM_PRE_VOTE
+  :: preVoteTimer = voterTimer
+#endif
   :: d_step {
       leader == 0;
       leader = 1;
       hasCommittedInTerm = false;
       electionIndex = commitIndex;
-#ifndef MUTATION_IGNORE_EARLIER_LEADERS_GRANTS
-      grantTimer[1] = WINDOW;
+#if defined(MUTATION_ROUND_AGE_FROM_PRE_VOTE)
+      grantTimer[1] = (preVoteTimer == NONE -> voterTimer : preVoteTimer);
+#elif !defined(MUTATION_IGNORE_EARLIER_LEADERS_GRANTS)
+      grantTimer[1] = voterTimer;
 #endif
+      voterTimer = 0;
       isOwnTerm[1] = true
     }
   :: d_step { !hasCommittedInTerm && knownIndex[1] == commitIndex; hasCommittedInTerm = true }
@@ -153,8 +179,11 @@ end:
       grantTime = requestTime;
       grantIndex = knownIndex[self];
 #ifndef MUTATION_IGNORE_OWN_GRANTS
-      grantTimer[self] = WINDOW;
+      /* The leader counts from the request's arrival, which is no earlier. */
+      grantTimer[self] = (getRemainingTime(requestTime) > grantTimer[self]
+        -> getRemainingTime(requestTime) : grantTimer[self]);
 #endif
+      voterTimer = (leader == 0 -> WINDOW : 0);
       requestTime = NONE
     }
   :: d_step { /* Acknowledge. */

@@ -324,6 +324,7 @@ final class Consensus {
 
   private void finishRecovery() {
     state.setRole(ReplicaRole.FOLLOWER);
+    state.recordRound();
     election.recordLeader(ReplicaState.NO_REPLICA);
     clock.finishRecovery(state.log.getLastBoundary().timeMillis());
     placement.probePeers();
@@ -334,14 +335,14 @@ final class Consensus {
         state.log.getLastIndex());
   }
 
-  private void becomeLeader() {
+  private void becomeLeader(long earlierRoundNanos) {
     state.setRole(ReplicaRole.LEADER);
     state.renewKeepalive();
     electionCount++;
     long timeMillis = clock.getTimeMillis(state.log.getLastBoundary().timeMillis());
     uncommittedEntries.discardOldEntries(timeMillis);
     placement.startLeadership();
-    leadership = new Leadership(state, this::handleCommit);
+    leadership = new Leadership(state, earlierRoundNanos, this::handleCommit);
     List<DiskAssertion> pending = assertions.startTerm();
     leadership.appendEntry(
         pending.isEmpty() ? Leadership.TERM_START_TYPE : DiskAssertion.ENTRY_TYPE,
@@ -623,6 +624,7 @@ final class Consensus {
     followLeader(peer);
     if (heartbeat.round() != 0) {
       assertions.handleHeartbeat(peer);
+      state.recordRound();
       reportProgress(peer, heartbeat.round());
     }
     recordLeaderCommitIndex(heartbeat.commitIndex());

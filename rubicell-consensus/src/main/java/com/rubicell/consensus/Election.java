@@ -7,6 +7,7 @@ import com.rubicell.consensus.storage.VoterState;
 import com.rubicell.protocol.Cancellable;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ final class Election {
   private final ReplicaState state;
   private final Applier applier;
   private final LeaderAnnouncer announcer;
-  private final Runnable victoryListener;
+  private final LongConsumer victoryListener;
   private final Set<Integer> grants = new TreeSet<>();
   private Phase phase = Phase.IDLE;
   private long nonce;
@@ -40,14 +41,22 @@ final class Election {
   private long deadlineNanos;
   private long requestNanos;
   private long requestLastIndex;
+
+  /** No replica in {@link #grants} took part in a round after this monotonic time. */
+  private long lastRoundNanos;
+
   private int unsyncedVoteCount;
   private boolean deadlineExtended;
   private boolean yieldedAttempt;
   private boolean candidacyDisabled;
   private @Nullable Cancellable timer;
 
+  /** {@code victoryListener} gets {@link ReplicatedJournal#getEarlierConfirmationNanos}. */
   Election(
-      ReplicaState state, Applier applier, LeaderAnnouncer announcer, Runnable victoryListener) {
+      ReplicaState state,
+      Applier applier,
+      LeaderAnnouncer announcer,
+      LongConsumer victoryListener) {
     this.state = state;
     this.applier = applier;
     this.announcer = announcer;
@@ -123,7 +132,7 @@ final class Election {
     if (state.getRunningNanos() >= deadlineNanos && unsyncedVoteCount == 0 && canCampaign()) {
       state.setRole(ReplicaRole.FOLLOWER);
       startPhase(Phase.PRE_VOTE);
-      addGrant(state.self, nonce);
+      addGrant(state.self, nonce, state.getRoundAgeNanos());
     }
   }
 
@@ -144,7 +153,7 @@ final class Election {
     state.setRole(ReplicaRole.CANDIDATE);
     startPhase(Phase.VOTE);
     long voteNonce = nonce;
-    runWhenVoteIsDurable(() -> addGrant(state.self, voteNonce));
+    runWhenVoteIsDurable(() -> addGrant(state.self, voteNonce, state.getRoundAgeNanos()));
     announcer.announceCandidacy();
     // The requests are flushed at the end of this task, and the first log event takes milliseconds.
     state.environment.execute(() -> logCampaign(reason));
@@ -241,11 +250,12 @@ final class Election {
   }
 
   private void sendGrant(int peer, VoteRequest request) {
-    state.sendMessage(peer, new VoteGrant(state.createSenderState(), request.nonce()));
+    state.sendMessage(
+        peer, new VoteGrant(state.createSenderState(), request.nonce(), state.getRoundAgeNanos()));
   }
 
   void handleGrant(int peer, VoteGrant grant) {
-    addGrant(peer, grant.nonce());
+    addGrant(peer, grant.nonce(), grant.roundAgeNanos());
   }
 
   private String describeTimeout() {
@@ -260,9 +270,13 @@ final class Election {
         : "a majority receives no heartbeat or keepalive from the leader";
   }
 
-  private void addGrant(int replica, long grantNonce) {
+  private void addGrant(int replica, long grantNonce, long roundAgeNanos) {
     if (phase == Phase.IDLE || grantNonce != nonce) {
       return;
+    }
+    long roundNanos = state.environment.getMonotonicNanos() - roundAgeNanos;
+    if (grants.isEmpty() || roundNanos - lastRoundNanos > 0) {
+      lastRoundNanos = roundNanos;
     }
     grants.add(replica);
     if (grants.size() < state.getMajority() || !grants.contains(state.self)) {
@@ -272,7 +286,7 @@ final class Election {
       startVote(describeTimeout());
     } else {
       recordLeader(state.self);
-      victoryListener.run();
+      victoryListener.accept(lastRoundNanos);
     }
   }
 }

@@ -193,17 +193,18 @@ public final class JournalReplica implements ReplicatedJournal {
   }
 
   @Override
+  public long getEarlierConfirmationNanos() {
+    return getLeadership().getEarlierRoundNanos();
+  }
+
+  @Override
   public long getNextIndex() {
     return state.log.getLastIndex() + 1;
   }
 
   @Override
   public EntryHeader append(int type, long period, long timeMillis, byte[] payload) {
-    Leadership leadership = findLeadership();
-    if (leadership == null) {
-      throw new IllegalStateException(
-          "cannot append an entry of type " + type + " without an established leadership");
-    }
+    Leadership leadership = getLeadership();
     long lastTimeMillis = state.log.getLastBoundary().timeMillis();
     if (type < FIRST_APPLICATION_TYPE
         || payload.length > MAX_PAYLOAD_BYTES
@@ -251,6 +252,14 @@ public final class JournalReplica implements ReplicatedJournal {
 
   private @Nullable Leadership findLeadership() {
     return consensus == null ? null : consensus.findEstablishedLeadership();
+  }
+
+  private Leadership getLeadership() {
+    Leadership leadership = findLeadership();
+    if (leadership == null) {
+      throw new IllegalStateException("this replica has no established leadership");
+    }
+    return leadership;
   }
 
   private Consensus getConsensus() {

@@ -33,6 +33,7 @@ final class Leadership {
   private final long term;
   private final long termStartIndex;
   private final long startNanos;
+  private final long earlierRoundNanos;
   private final long[] matchIndexes;
   private final long[] respondedRounds;
   private final long[] responseNanos;
@@ -48,7 +49,8 @@ final class Leadership {
   private boolean roundScheduled;
   private boolean ended;
 
-  Leadership(ReplicaState state, Runnable commitListener) {
+  Leadership(ReplicaState state, long earlierRoundNanos, Runnable commitListener) {
+    this.earlierRoundNanos = earlierRoundNanos;
     this.state = state;
     this.commitListener = commitListener;
     pushedIndex = state.log.getLastIndex();
@@ -65,6 +67,11 @@ final class Leadership {
     cannotLead = new boolean[replicaCount];
     startNanos = state.getRunningNanos();
     Arrays.fill(responseNanos, startNanos);
+  }
+
+  /** See {@link ReplicatedJournal#getEarlierConfirmationNanos}. */
+  long getEarlierRoundNanos() {
+    return earlierRoundNanos;
   }
 
   long getTermStartIndex() {
@@ -209,6 +216,7 @@ final class Leadership {
   /** Sends a heartbeat that every follower answers. */
   void startRound() {
     round++;
+    state.recordRound();
     roundNanos = state.getRunningNanos();
     state.broadcastMessage(createHeartbeat(round), peer -> true);
     recordRound(state.self, round);
@@ -240,6 +248,7 @@ final class Leadership {
    */
   void discardProgress(int peer) {
     matchIndexes[peer] = 0;
+    respondedRounds[peer] = 0;
   }
 
   void recordMatchIndex(int replica, long matchIndex) {

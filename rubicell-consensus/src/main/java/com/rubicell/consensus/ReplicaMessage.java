@@ -58,9 +58,14 @@ public sealed interface ReplicaMessage extends Message {
   record VoteRequest(SenderState sender, long nonce, boolean preVote, LogPosition lastPosition)
       implements ReplicaMessage {}
 
-  /** Grants the request that carried {@code nonce}. A refusal is not sent. */
+  /**
+   * Grants the request that carried {@code nonce}. A refusal is not sent.
+   *
+   * @param roundAgeNanos the time since the sender last took part in a round of heartbeats
+   */
   @MessageId(105)
-  record VoteGrant(SenderState sender, long nonce) implements ReplicaMessage {}
+  record VoteGrant(SenderState sender, long nonce, @Since(6) long roundAgeNanos)
+      implements ReplicaMessage {}
 
   /** Asserts leadership. A {@code round} of 0 only announces a commit and needs no response. */
   @MessageId(106)

@@ -40,6 +40,7 @@ final class ReplicaState {
   private int leader = NO_REPLICA;
   private long leaderContactNanos;
   private long leaderContactMonotonicNanos;
+  private long lastRoundNanos;
   private long lastNonce;
   private long runningNanos;
   private long lastMonotonicNanos;
@@ -56,6 +57,7 @@ final class ReplicaState {
     lastNonce = environment.getRandom().nextLong(Long.MAX_VALUE / 2);
     lastMonotonicNanos = environment.getMonotonicNanos();
     leaderContactMonotonicNanos = lastMonotonicNanos;
+    lastRoundNanos = lastMonotonicNanos;
   }
 
   /**
@@ -107,6 +109,19 @@ final class ReplicaState {
   /** Returns the part of {@link #getMillisSinceLeaderContact} that the running time leaves out. */
   long getStallMillisSinceLeaderContact() {
     return getMillisSinceLeaderContact() - (getRunningNanos() - leaderContactNanos) / 1_000_000;
+  }
+
+  /**
+   * Records that this replica starts or answers a round of heartbeats now, or that its previous
+   * incarnation may have done so until now.
+   */
+  void recordRound() {
+    lastRoundNanos = environment.getMonotonicNanos();
+  }
+
+  /** Returns the monotonic time since {@link #recordRound}. */
+  long getRoundAgeNanos() {
+    return environment.getMonotonicNanos() - lastRoundNanos;
   }
 
   int getMajority() {

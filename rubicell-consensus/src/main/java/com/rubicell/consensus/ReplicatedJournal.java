@@ -67,6 +67,15 @@ public interface ReplicatedJournal {
   void confirmCommitIndex(LongConsumer callback);
 
   /**
+   * Returns a monotonic time that follows every call of {@link #confirmCommitIndex} which succeeds
+   * on the leader of an earlier term. One of this leader's voters took part in that confirmation,
+   * and each vote states when its sender last did so.
+   *
+   * @throws IllegalStateException unless {@link #isLeader}
+   */
+  long getEarlierConfirmationNanos();
+
+  /**
    * Reads consecutive committed entries from {@code firstIndex}: at least one, then more up to
    * {@code maxBytes}. The list is empty if the entry is uncommitted, deleted or awaiting repair.
    * The callback runs later, on the node thread.

@@ -58,7 +58,10 @@ final class AnnouncementTest {
     cluster.runForMillis(1);
     cluster.submitInstruction(1, 2000);
 
-    assertTrue(cluster.awaitAcknowledgement(lostIndex) >= DeliveryCluster.WINDOW_MILLIS - 1);
+    cluster.awaitAcknowledgement(lostIndex);
+    for (TestGateway gateway : cluster.gateways) {
+      assertTrue(gateway.delivery.getGrantAgeMillis() >= DeliveryCluster.WINDOW_MILLIS);
+    }
   }
 
   @Test

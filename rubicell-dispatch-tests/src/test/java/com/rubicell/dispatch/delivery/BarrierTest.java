@@ -10,6 +10,7 @@ import com.rubicell.dispatch.delivery.leader.FeedState;
 import com.rubicell.dispatch.delivery.leader.GatewayKey;
 import com.rubicell.dispatch.delivery.message.BarrierWait;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BarrierTest {
   private final DeliveryCluster cluster = new DeliveryCluster(1, 10, 40);
@@ -89,8 +91,9 @@ final class BarrierTest {
   @Test
   void pausedGatewayCostsOneWindowUntilItIsDeregistered() {
     cluster.gateways.get(0).environment.pause();
-    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
-    assertTrue(waitMillis >= 250 && waitMillis <= 253, "waitMillis=" + waitMillis);
+    cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+    int ageMillis = cluster.gateways.get(0).delivery.getGrantAgeMillis();
+    assertTrue(ageMillis >= 250 && ageMillis <= 253, "grantAgeMillis=" + ageMillis);
 
     cluster.runForMillis(800);
     assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)) <= 1);
@@ -113,14 +116,30 @@ final class BarrierTest {
         waitMillis >= minWaitMillis && waitMillis <= maxWaitMillis, "waitMillis=" + waitMillis);
   }
 
-  @Test
-  void newLeaderWaitsForASilentGatewayFromItsElection() {
+  /** A successor that was cut off learns of the last grants only from its voter. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderWaitsOneWindowFromItsPredecessorsLastRound(boolean isSuccessorCutOff) {
+    TestReplica oldLeader = cluster.awaitLeader();
+    NodeId oldLeaderId = oldLeader.environment.getNodeId();
+    TestReplica successor = cluster.replicas.get((oldLeaderId.index() + 1) % 3);
+    if (isSuccessorCutOff) {
+      NodeId successorId = successor.environment.getNodeId();
+      cluster
+          .simulation
+          .getNetwork()
+          .addFilter(
+              (source, target, _) -> !source.equals(oldLeaderId) || !target.equals(successorId));
+      cluster.runForMillis(305);
+      assertEquals(oldLeader, cluster.awaitLeader());
+    }
     cluster.gateways.get(0).environment.pause();
-    cluster.awaitLeader().environment.pause();
-
-    long waitMillis = cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
-
-    assertTrue(waitMillis >= 245 && waitMillis <= 253, "waitMillis=" + waitMillis);
+    oldLeader.environment.pause();
+    long startNanos = cluster.simulation.getElapsedNanos();
+    assertEquals(successor, cluster.awaitLeader());
+    cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
+    long waitMillis = (cluster.simulation.getElapsedNanos() - startNanos) / 1_000_000;
+    assertTrue(waitMillis >= 240 && waitMillis <= 253, "waitMillis=" + waitMillis);
   }
 
   @Test

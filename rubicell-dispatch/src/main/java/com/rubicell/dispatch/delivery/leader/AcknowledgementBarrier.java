@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +50,8 @@ public final class AcknowledgementBarrier {
     /** The waiters that this gateway had not cleared. No other's report can release them. */
     private List<Waiter> blockedWaiters = new ArrayList<>();
 
-    private Gateway(GatewayKey key) {
+    private Gateway(GatewayKey key, long lastGrantExpiryNanos) {
+      this.lastGrantExpiryNanos = lastGrantExpiryNanos;
       gatewayIndex = key.gatewayIndex();
     }
   }
@@ -96,6 +98,9 @@ public final class AcknowledgementBarrier {
   /** The term in which this replica leads, or 0. A later term's leader makes grants of its own. */
   private long leaderTerm;
 
+  /** The latest {@link Gateway#lastGrantExpiryNanos}. */
+  private long lastGrantExpiryNanos;
+
   private @Nullable Cancellable grantExpiryTimer;
   private long grantExpiryTimerNanos;
 
@@ -122,30 +127,41 @@ public final class AcknowledgementBarrier {
   }
 
   public void registerGateway(GatewayKey key) {
-    gatewayByKey.computeIfAbsent(key, Gateway::new).isRegistered = true;
+    gatewayByKey.computeIfAbsent(key, _ -> new Gateway(key, lastGrantExpiryNanos)).isRegistered =
+        true;
     updateGatewayLists();
-    recordGrantRequest(key);
   }
 
   /**
    * Must follow the first applied entry of this replica's term. No earlier leader could confirm a
-   * request that was sent after the election.
+   * request that was sent after {@code earlierConfirmationNanos}.
    */
-  void startLeading() {
+  void startLeading(long earlierConfirmationNanos) {
     leaderTerm = state.getAppliedTerm();
-    gatewayByKey.keySet().forEach(this::recordGrantRequest);
+    lastGrantExpiryNanos = earlierConfirmationNanos + grantExpiryNanos;
+    gateways.forEach(gateway -> gateway.lastGrantExpiryNanos = lastGrantExpiryNanos);
   }
 
   void stopLeading() {
     leaderTerm = 0;
   }
 
-  /** Must precede the grant. */
-  void recordGrantRequest(GatewayKey key) {
-    Gateway gateway = gatewayByKey.get(key);
-    if (gateway != null) {
-      gateway.lastGrantExpiryNanos = environment.getMonotonicNanos() + grantExpiryNanos;
-    }
+  /**
+   * Records a grant, in the task that sends it, for a request that arrived at {@code arrivalNanos}.
+   */
+  void recordGrant(GatewayKey key, long arrivalNanos) {
+    long expiryNanos = arrivalNanos + grantExpiryNanos;
+    Gateway gateway = Objects.requireNonNull(gatewayByKey.get(key));
+    gateway.lastGrantExpiryNanos = selectLater(gateway.lastGrantExpiryNanos, expiryNanos);
+    lastGrantExpiryNanos = selectLater(lastGrantExpiryNanos, expiryNanos);
+  }
+
+  private static long selectLater(long firstNanos, long secondNanos) {
+    return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
+  }
+
+  private boolean isLeader() {
+    return leaderTerm != 0 && leaderTerm == state.getAppliedTerm();
   }
 
   /** Stops waiting for a gateway once its last grant has expired. */
@@ -211,6 +227,10 @@ public final class AcknowledgementBarrier {
     long remainingNanos = computeRemainingNanos(entryIndex, nowNanos);
     long elapsedNanos = Math.clamp(grantExpiryNanos - remainingNanos, 0, grantExpiryNanos);
     Waiter waiter = new Waiter(entryIndex, regions, nowNanos - elapsedNanos, onPassed);
+    if (isLeader()) {
+      // Later grants carry the entry, so a gateway sends nothing older under them.
+      remainingNanos = Math.min(remainingNanos, lastGrantExpiryNanos - nowNanos);
+    }
     if (remainingNanos <= 0 || isCleared(waiter)) {
       onPassed.accept(
           new BarrierWait(TimeUnit.NANOSECONDS.toMicros(elapsedNanos), Optional.empty()));
@@ -235,7 +255,7 @@ public final class AcknowledgementBarrier {
   /** If the waiter is not cleared, arranges its next check. */
   private boolean isCleared(Waiter waiter) {
     long nowNanos = environment.getMonotonicNanos();
-    boolean isLeader = leaderTerm != 0 && leaderTerm == state.getAppliedTerm();
+    boolean isLeader = isLeader();
     for (int i = 0; i < gateways.size(); i++, waiter.gatewayIndex++) {
       waiter.gatewayIndex = waiter.gatewayIndex < gateways.size() ? waiter.gatewayIndex : 0;
       Gateway gateway = gateways.get(waiter.gatewayIndex);

@@ -128,11 +128,11 @@ public final class DeliveryCoordinator {
   }
 
   public void onLeadershipGained() {
-    leader = new DeliveryLeader(environment, settings, journal, host, feedState, ledger);
+    leader = new DeliveryLeader(environment, settings, journal, host, feedState, ledger, barrier);
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }
-    barrier.startLeading();
+    barrier.startLeading(journal.getEarlierConfirmationNanos());
     announcementSender = new AnnouncementSender(environment, barrier, feedState);
   }
 
@@ -258,7 +258,6 @@ public final class DeliveryCoordinator {
     barrier.handleReport(source, request.barrierReport());
     if (leader != null) {
       var key = new GatewayKey(source.index(), request.barrierReport().incarnation());
-      barrier.recordGrantRequest(key);
       leader.handleGrantRequest(key, request);
     }
   }

@@ -200,7 +200,8 @@ final class GatewayFeed {
     return usableGrants.hasOutage();
   }
 
-  void sendGrant(GatewayUpdate.Grant grant) {
+  /** Returns false if the grant is withheld. */
+  boolean sendGrant(GatewayUpdate.Grant grant) {
     if (isThrottled() && acknowledgedIndex < grantedIndex) {
       // An empty update makes the gateway report a gap if the previous one was lost.
       var update =
@@ -216,10 +217,11 @@ final class GatewayFeed {
               Optional.empty(),
               Optional.empty());
       environment.sendDeferred(key.getNodeId(), () -> update);
-    } else {
-      sendUpdate(NO_REGIONS, Optional.of(grant));
-      grantedIndex = sentIndex;
+      return false;
     }
+    sendUpdate(NO_REGIONS, Optional.of(grant));
+    grantedIndex = sentIndex;
+    return true;
   }
 
   void sendUpdate() {

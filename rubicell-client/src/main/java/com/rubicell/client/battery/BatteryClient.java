@@ -427,9 +427,9 @@ public final class BatteryClient {
     ConnectionAttempt attempt = startAttempt(List.of(selector.getCurrent()).iterator());
     if (options.usesFastFailover()) {
       // The other sites have refused, but may accept long before the lost one answers.
-      attempt.addHandshakeIfStalled(
+      attempt.addHandshakesIfStalled(
           this::streamAlternatives,
-          selector.isAtLostSite() ? MIN_BACKOFF_MILLIS : getStallMillis());
+          selector.isAtLostSite() ? MIN_BACKOFF_MILLIS : getHandshakeStallMillis());
     }
     Future<GatewayConnection> result = attempt.getResult();
     result.addListener(_ -> finishConnection(result));
@@ -485,6 +485,11 @@ public final class BatteryClient {
     return 5000 + 5L * phaseMillis;
   }
 
+  /** A second handshake costs as much for a hub as for one battery, and the wait costs more. */
+  private long getHandshakeStallMillis() {
+    return Math.max(MIN_BACKOFF_MILLIS, getStallMillis() / devices.size());
+  }
+
   /** A handshake can complete without the gateway, as with a proxy that terminates TLS. */
   private void openStandbyIfStalled(GatewayConnection source) {
     BooleanSupplier isStalled = () -> isEnabled && isPrimary(source) && !source.isEstablished();
@@ -514,7 +519,7 @@ public final class BatteryClient {
       Iterator<InetSocketAddress> alternatives = streamAlternatives().iterator();
       if (alternatives.hasNext()) {
         ConnectionAttempt attempt = startAttempt(alternatives);
-        attempt.addHandshakeIfStalled(this::streamAlternatives, getStallMillis());
+        attempt.addHandshakesIfStalled(this::streamAlternatives, getHandshakeStallMillis());
         handleResult(attempt, opened -> finishFailover(opened, reason));
       } else {
         finishFailover(Optional.empty(), reason);
@@ -536,6 +541,7 @@ public final class BatteryClient {
     if (isEnabled && opened.isPresent() && (previous == null || previous.needsFailover())) {
       reportFailure(reason);
       connection = opened.get();
+      selector.recordFailover();
       selector.selectGateway(opened.get().address);
       if (standby != null) {
         standby.closeConnection();

@@ -4,9 +4,9 @@ import com.rubicell.mqtt.ByteStream;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,14 +23,13 @@ import java.util.stream.Stream;
  */
 final class ConnectionAttempt {
   /** The mean backoff after a refused connection. */
-  private static final int REFUSAL_RETRY_MILLIS = 2000;
+  private static final int RETRY_INTERVAL_MILLIS = 2000;
 
   private final EventLoop eventLoop;
   private final GatewayConnector connector;
   private final BiFunction<ByteStream, InetSocketAddress, GatewayConnection> connectionFactory;
   private final Promise<GatewayConnection> result;
   private final Map<InetSocketAddress, Future<?>> handshakes = new LinkedHashMap<>();
-  private Supplier<Stream<InetSocketAddress>> alternatives = Stream::empty;
 
   ConnectionAttempt(
       EventLoop eventLoop,
@@ -48,20 +47,31 @@ final class ConnectionAttempt {
 
   /**
    * Adds a handshake with one of {@code gateways} if there is no result after {@code delayMillis},
-   * and again a few seconds after all of them have refused.
+   * and another every few seconds, until each site has one in progress.
    */
-  void addHandshakeIfStalled(Supplier<Stream<InetSocketAddress>> gateways, long delayMillis) {
-    alternatives = gateways;
+  void addHandshakesIfStalled(Supplier<Stream<InetSocketAddress>> gateways, long delayMillis) {
     if (!result.isDone()) {
       Future<?> timer =
-          eventLoop.schedule(
-              () ->
-                  addHandshake(
-                      gateways.get().filter(each -> !handshakes.containsKey(each)).iterator()),
+          eventLoop.scheduleWithFixedDelay(
+              () -> addHandshake(selectUntried(gateways.get())),
               delayMillis,
+              RETRY_INTERVAL_MILLIS,
               TimeUnit.MILLISECONDS);
       result.addListener(_ -> timer.cancel(false));
     }
+  }
+
+  /** Without another site, a second gateway of the same one is tried. */
+  private Iterator<InetSocketAddress> selectUntried(Stream<InetSocketAddress> gateways) {
+    return gateways
+        .filter(each -> handshakes.size() == 1 ? !handshakes.containsKey(each) : !hasSite(each))
+        .sorted(Comparator.comparing(this::hasSite))
+        .iterator();
+  }
+
+  private boolean hasSite(InetSocketAddress gateway) {
+    return handshakes.keySet().stream()
+        .anyMatch(other -> other.getHostString().equals(gateway.getHostString()));
   }
 
   /** Adds a handshake with the first of {@code gateways}, and with the next whenever that fails. */
@@ -102,10 +112,8 @@ final class ConnectionAttempt {
           if (handshakes.isEmpty() && !gateways.hasNext()) {
             result.tryFailure(
                 handshake.isSuccess() ? new ClosedChannelException() : handshake.cause());
-          } else if (gateways.hasNext()) {
+          } else {
             addHandshake(gateways);
-          } else if (handshake.cause() instanceof ConnectException) {
-            addHandshakeIfStalled(alternatives, REFUSAL_RETRY_MILLIS);
           }
         });
   }

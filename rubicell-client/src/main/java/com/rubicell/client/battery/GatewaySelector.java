@@ -28,6 +28,9 @@ final class GatewaySelector {
   /** The host name of the first gateway that failed since the last connection. */
   private @Nullable String lostSite;
 
+  /** The host name that the last failover left, until a connection to it works again. */
+  private @Nullable String abandonedSite;
+
   GatewaySelector(List<InetSocketAddress> gateways, int preferredIndex, RandomGenerator random) {
     this.random = random;
     this.gateways = gateways;
@@ -82,6 +85,11 @@ final class GatewaySelector {
     untriedGateways = List.of();
   }
 
+  /** Call it before the current gateway is replaced. */
+  void recordFailover() {
+    abandonedSite = current.getHostString();
+  }
+
   void selectGateway(InetSocketAddress address) {
     current = address;
     lostSite = null;
@@ -104,10 +112,11 @@ final class GatewaySelector {
     current = findCandidate(untriedGateways, prefersOtherSite).orElse(current);
   }
 
-  /** Returns whether the rotation has come back to the site that failed first, of several. */
+  /** Returns whether the rotation has come back to a site that has failed, of several. */
   boolean isAtLostSite() {
-    return current.getHostString().equals(lostSite)
-        && gateways.stream().anyMatch(each -> !each.getHostString().equals(lostSite));
+    String site = current.getHostString();
+    return (site.equals(lostSite) || site.equals(abandonedSite))
+        && gateways.stream().anyMatch(each -> !each.getHostString().equals(site));
   }
 
   /**
@@ -152,6 +161,9 @@ final class GatewaySelector {
   boolean advanceReturnTimer() {
     untriedGateways = List.of();
     lostSite = null;
+    if (current.getHostString().equals(abandonedSite)) {
+      abandonedSite = null;
+    }
     if (current.equals(preferred) || --returnDelaySeconds > 0) {
       return false;
     }

@@ -24,7 +24,9 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -529,6 +531,75 @@ class BatteryClientTest {
   }
 
   @Test
+  void repeatsASecondHandshakeThatTheGatewayCloses() {
+    Promise<Boolean> stalled = startStalledHandshake();
+    handshake = loop.eventLoop().newFailedFuture(new ClosedChannelException());
+    runSeconds(10);
+
+    handshake = loop.eventLoop().newSucceededFuture(true);
+    runSeconds(2);
+
+    assertTrue(stalled.isCancelled());
+  }
+
+  @Test
+  void addsOneHandshakeForEachSiteWhileAllStall() {
+    var third = InetSocketAddress.createUnresolved("third", 1);
+    var fourth = InetSocketAddress.createUnresolved("third", 2);
+    client.setGateways(List.of(GATEWAYS.get(0), GATEWAYS.get(1), third, fourth));
+    handshake = loop.eventLoop().newPromise();
+    attempts.clear();
+    stream.close();
+
+    runSeconds(19);
+
+    assertEquals(3, attempts.size());
+    assertEquals(3, attempts.stream().map(InetSocketAddress::getHostString).distinct().count());
+  }
+
+  @Test
+  void waitsOneSecondAtTheSiteThatAnEarlierFailoverLeft() {
+    sendCommand(FAILOVER);
+    sendTime();
+    answersPings = true;
+    runSeconds(2);
+    Promise<Boolean> stalled = loop.eventLoop().newPromise();
+    handshake = stalled;
+    stream.close();
+    runUntilAttemptCount(3);
+    assertEquals(GATEWAYS.getFirst(), attempts.getLast());
+
+    handshake = loop.eventLoop().newSucceededFuture(true);
+    runSeconds(1);
+
+    assertTrue(stalled.isCancelled());
+  }
+
+  @Test
+  void largeHubWaitsOneSecondForAStalledHandshake() {
+    client.close();
+    attempts.clear();
+    handshake = loop.eventLoop().newPromise();
+    new BatteryClient(
+            loop.eventLoop(),
+            new BatteryClientOptions(
+                new Identity(AccessRole.HUB, "h1"),
+                GATEWAYS,
+                0,
+                PayloadFormat.JSON,
+                this::openStream),
+            Collections.nCopies(10, new RecordingDevice()),
+            ReadingOutbox.useMemoryOnly(),
+            failures::add)
+        .connect();
+
+    runMillis(900);
+    assertEquals(1, attempts.size());
+    runMillis(200);
+    assertEquals(GATEWAYS, attempts);
+  }
+
+  @Test
   void staysOnAGatewayThatAdvisesAFailoverIfTheOthersRefuse() {
     refusesConnections = true;
     sendCommand(FAILOVER);
@@ -943,8 +1014,8 @@ class BatteryClientTest {
   }
 
   private void runUntilAttemptCount(int expectedCount) {
-    for (int second = 0; second < 160 && attempts.size() < expectedCount; second++) {
-      runSeconds(1);
+    for (int millis = 0; millis < 160_000 && attempts.size() < expectedCount; millis += 10) {
+      runMillis(10);
     }
     assertEquals(expectedCount, attempts.size());
   }

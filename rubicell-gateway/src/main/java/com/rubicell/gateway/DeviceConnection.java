@@ -47,12 +47,6 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   /** The time after which a client with an unacknowledged message changes gateway. */
   private static final int MAX_ATTACHING_GRANT_AGE_MILLIS = 6000;
 
-  /**
-   * Delivery keeps working for a suspended connection's batteries. For a larger hub that costs more
-   * than a new connection, so it is disconnected instead.
-   */
-  private static final int MAX_SUSPENDED_SESSION_COUNT = 16;
-
   /** A client that leaves this much output unread is disconnected. */
   private static final int MAX_BATTERY_UNSENT_BYTES = 512 * 1024;
 
@@ -314,11 +308,17 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   }
 
   @Override
+  public int getBatteryCount() {
+    return device == null ? 0 : device.getSessionCount();
+  }
+
+  @Override
+  public void disconnectForOverload() {
+    terminate(Disconnect.SERVER_BUSY, "the gateway is overloaded; use another");
+  }
+
+  @Override
   public void setSuspended(boolean isRequested) {
-    if (isRequested && device != null && device.getSessionCount() > MAX_SUSPENDED_SESSION_COUNT) {
-      terminate(Disconnect.SERVER_BUSY, "the gateway is overloaded; use another");
-      return;
-    }
     isSuspended = isRequested;
     setInputSuspended(isSuspended);
     if (hasOutput && !isSuspended) {

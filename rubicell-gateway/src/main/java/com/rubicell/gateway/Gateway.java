@@ -189,9 +189,9 @@ public final class Gateway {
     return delivery.isReady() && revocationFollower.hasLoaded();
   }
 
-  /** Returns whether a handshake may start now. Thread-safe. */
-  boolean canStartHandshake() {
-    return handshakeGate.isOpen() && !isSaturated();
+  /** Returns whether a handshake may start now, and then counts it. Thread-safe. */
+  boolean admitHandshake() {
+    return handshakeGate.isOpen() && overload.admitConnection();
   }
 
   long getWallClockMillis() {
@@ -245,7 +245,7 @@ public final class Gateway {
     handshakeGate.updateState(
         activity == RecoveryGate.Activity.BURST ? activity : RecoveryGate.Activity.IDLE,
         tickMillis);
-    overload.handleTick(ByteStream.getQueueLagMillis(), ByteStream.getVisitCount(), tickMillis);
+    overload.handleTick(ByteStream.getQueueLagMillis(), ByteStream.getVisitCount(), reports.workCount, tickMillis);
     if (creditGate.isOpen() && !isSaturated()) {
       credits.grantCredit(uploader, tickMillis);
     }

@@ -153,7 +153,7 @@ public final class MqttListener implements AutoCloseable {
                 tlsContext.get().get(),
                 queuesByLoop.computeIfAbsent(
                     channel.eventLoop(),
-                    loop -> new HandshakeQueue(loop, gateway::canStartHandshake)),
+                    loop -> new HandshakeQueue(loop, gateway::admitHandshake)),
                 context -> {
                   if (channel.closeFuture().isDone()) {
                     return;

@@ -1,6 +1,9 @@
 package com.rubicell.gateway;
 
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.SequencedSet;
 
 /**
@@ -9,16 +12,38 @@ import java.util.SequencedSet;
  * <p>A loop that reads all sockets in rotation is late for all of them, so that every client leaves
  * at once. This class suspends the newest connections instead, and resumes them with spare time.
  * Either costs one system call, so an overreaction loses nothing. A client that stays suspended
- * finds the gateway silent, and moves to another.
+ * finds the gateway silent, and moves to another. Delivery keeps working for its batteries, which
+ * for a large hub costs more than a new connection, so such a hub is disconnected instead.
  *
  * <p>A fan-out or a pause delays input only briefly. As in CoDel (RFC 8289), only a lag that lasts
  * for a whole interval counts. See journal/admission-and-shedding.md.
  */
 final class OverloadController {
-  /** While suspended, it leaves its input in the socket and buffers its output. */
   interface Connection {
+    int getBatteryCount();
+
+    /** While suspended, it leaves its input in the socket and buffers its output. */
     void setSuspended(boolean isSuspended);
+
+    void disconnectForOverload();
   }
+
+  private static final int MAX_SUSPENDED_BATTERY_COUNT = 16;
+
+  /** Hubs that need more of the measured capacity than this would not catch up. */
+  private static final double MAX_HUB_SHARE = 0.9;
+
+  /** Leaves time for the waiting input, and for the end of the other hubs' sessions. */
+  private static final double TARGET_HUB_SHARE = 0.8;
+
+  /**
+   * After hubs were disconnected, each idle second admits this share of the former connections. A
+   * hub's load follows its handshake by several round trips, so all at once would overshoot.
+   */
+  private static final double ADMISSION_SHARE_PER_SECOND = 0.25;
+
+  /** Admission is unlimited again after this long without saturation. */
+  private static final int PACING_MILLIS = 20_000;
 
   /** Batteries report once in this time, and a fan-out to all of them is shorter. */
   private static final int INTERVAL_MILLIS = 1000;
@@ -58,19 +83,31 @@ final class OverloadController {
 
   private long tickMillis;
   private long readCount;
+  private long workCount;
+  private long hubCheckMillis;
+  private long pacingEndMillis;
+  private double admissionsPerMilli;
+  private double admissionCredit;
   private long saturatedMillis;
   private long overloadedMillis;
 
   // Decaying sums over the ticks since the loop became busy.
   private double busyReadCount;
+  private double busyWorkCount;
   private double busyMillis;
 
+  private final AtomicInteger admissibleCount = new AtomicInteger(Integer.MAX_VALUE);
   private volatile boolean isSaturated;
   private volatile int suspendedCount;
 
   /** Returns whether handshakes and backlog must wait. Thread-safe. */
   boolean isSaturated() {
     return isSaturated;
+  }
+
+  /** Returns whether a handshake may start, and then counts it. Thread-safe. */
+  boolean admitConnection() {
+    return !isSaturated && admissibleCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
   }
 
   /** Thread-safe. */
@@ -87,8 +124,15 @@ final class OverloadController {
     suspended.remove(connection);
   }
 
-  /** {@code totalReadCount} counts each socket once for each pass in which it had input. */
-  void handleTick(long lagMillis, long totalReadCount, long nowMillis) {
+  /**
+   * Call it at short intervals.
+   *
+   * @param totalReadCount counts each socket once for each pass in which it had input
+   * @param totalWorkCount in units of which each battery needs one a second
+   */
+  void handleTick(long lagMillis, long totalReadCount, long totalWorkCount, long nowMillis) {
+    long tickWorkCount = totalWorkCount - workCount;
+    workCount = totalWorkCount;
     int tickReadCount = (int) (totalReadCount - readCount);
     readCount = totalReadCount;
     long elapsedMillis = Math.min(nowMillis - tickMillis, MAX_TICK_MILLIS);
@@ -99,14 +143,20 @@ final class OverloadController {
     overloadedMillis = lagMillis < MAX_PASS_MILLIS ? 0 : overloadedMillis + elapsedMillis;
     if (lagMillis < BUSY_LAG_MILLIS) {
       busyReadCount = 0;
+      busyWorkCount = 0;
       busyMillis = 0;
     } else {
       double decay = 1 - (double) elapsedMillis / MAX_PASS_MILLIS;
       busyReadCount = decay * busyReadCount + tickReadCount;
+      busyWorkCount = decay * busyWorkCount + tickWorkCount;
       busyMillis = decay * busyMillis + elapsedMillis;
       // The lag outlasts its cause, so only the rate of reads shows the capacity.
       double readsPerMilli = busyReadCount / Math.max(1, busyMillis);
       double capacity = TARGET_PASS_MILLIS * readsPerMilli;
+      if (overloadedMillis >= INTERVAL_MILLIS && nowMillis - hubCheckMillis >= INTERVAL_MILLIS) {
+        hubCheckMillis = nowMillis;
+        disconnectHubs(INTERVAL_MILLIS * busyWorkCount / Math.max(1, busyMillis));
+      }
       if (overloadedMillis >= INTERVAL_MILLIS && active.size() > MAX_PASS_MILLIS * readsPerMilli) {
         suspendConnections(capacity);
       }
@@ -116,14 +166,64 @@ final class OverloadController {
     resumeConnections(resumableCount);
     suspendedCount = suspended.size();
     isSaturated = saturatedMillis >= INTERVAL_MILLIS || !suspended.isEmpty();
+    paceAdmission(lagMillis < BUSY_LAG_MILLIS ? elapsedMillis : 0);
+  }
+
+  private void paceAdmission(long idleMillis) {
+    if (tickMillis >= pacingEndMillis) {
+      admissibleCount.set(Integer.MAX_VALUE);
+      return;
+    }
+    if (isSaturated) {
+      pacingEndMillis = tickMillis + PACING_MILLIS;
+    }
+    admissionCredit += idleMillis * admissionsPerMilli;
+    int addedCount = (int) admissionCredit;
+    admissionCredit -= addedCount;
+    if (addedCount > 0 || idleMillis == 0) {
+      admissibleCount.set(addedCount);
+    }
+  }
+
+  /**
+   * A late read of a hub takes seconds of its input, so the rate of reads says nothing here. Keeps
+   * one connection, because only a read updates the lag.
+   */
+  private void disconnectHubs(double batteryCapacity) {
+    List<Connection> hubs = active.stream().filter(OverloadController::isLargeHub).toList();
+    double demand = active.stream().mapToLong(Connection::getBatteryCount).sum();
+    if (hubs.isEmpty() || demand <= MAX_HUB_SHARE * batteryCapacity) {
+      return;
+    }
+    double rate = ADMISSION_SHARE_PER_SECOND * active.size() / 1000;
+    admissionsPerMilli = tickMillis < pacingEndMillis ? Math.max(admissionsPerMilli, rate) : rate;
+    pacingEndMillis = tickMillis + PACING_MILLIS;
+    double excessCount =
+        (1 - TARGET_HUB_SHARE * batteryCapacity / demand)
+            * hubs.stream().mapToLong(Connection::getBatteryCount).sum();
+    for (Connection hub : hubs.reversed()) {
+      if (excessCount > 0 && active.size() > 1) {
+        excessCount -= hub.getBatteryCount();
+        active.remove(hub);
+        hub.disconnectForOverload();
+      }
+    }
+  }
+
+  private static boolean isLargeHub(Connection connection) {
+    return connection.getBatteryCount() > MAX_SUSPENDED_BATTERY_COUNT;
   }
 
   /** Keeps one connection, because only a read updates the lag. */
   private void suspendConnections(double capacity) {
-    while (active.size() > Math.max(1, capacity)) {
-      Connection connection = active.removeLast();
-      suspended.add(connection);
-      connection.setSuspended(true);
+    Iterator<Connection> newestFirst = active.reversed().iterator();
+    while (active.size() > Math.max(1, capacity) && newestFirst.hasNext()) {
+      Connection connection = newestFirst.next();
+      if (!isLargeHub(connection)) {
+        newestFirst.remove();
+        suspended.add(connection);
+        connection.setSuspended(true);
+      }
     }
   }
 

@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the records of received messages to delivery and to the {@link ReadingSubmitter}. */
 final class ReportProcessor implements ReportHandler {
+  /** An attachment takes about as long as this many statuses with their readings. */
+  private static final int ATTACHMENT_WORK = 5;
+
   private final Gateway gateway;
+
+  /** The work done so far, in statuses. */
+  long workCount;
 
   // The state of the message that is being decoded.
   private @Nullable DeviceConnection source;
@@ -71,6 +77,7 @@ final class ReportProcessor implements ReportHandler {
       long uptimeMillis,
       int stateOfChargeWattHours,
       StatusExtension extension) {
+    workCount++;
     BatterySession session = findSession(slot);
     getSource().acceptsBatchedAcknowledgements = extension.acceptsBatchedAcknowledgements();
     if (extension.checksReasonCodes()) {
@@ -145,6 +152,7 @@ final class ReportProcessor implements ReportHandler {
 
   @Override
   public void handleAttach(int slot, String batteryId) {
+    workCount += ATTACHMENT_WORK;
     requireHub("attach").requestAttachment(slot, batteryId);
   }
 

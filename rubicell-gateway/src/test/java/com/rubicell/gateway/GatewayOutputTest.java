@@ -85,7 +85,8 @@ class GatewayOutputTest {
     hub.sendAttachments(batteryIds);
     Stream.of(batteryIds).forEach(_ -> hub.awaitEvent("attached"));
 
-    fixture.gateway.findConnection(0).setSuspended(true);
+    assertEquals(batteryIds.length, fixture.gateway.findConnection(0).getBatteryCount());
+    fixture.gateway.findConnection(0).disconnectForOverload();
 
     hub.expectPacket("DISCONNECT", 0x89, "overloaded");
   }

@@ -24,6 +24,16 @@ class OverloadControllerTest {
     long readMillis;
 
     @Override
+    public int getBatteryCount() {
+      return 1;
+    }
+
+    @Override
+    public void disconnectForOverload() {
+      throw new AssertionError("a single battery must be suspended instead");
+    }
+
+    @Override
     public void setSuspended(boolean isSuspended) {
       this.isSuspended = isSuspended;
     }
@@ -69,11 +79,11 @@ class OverloadControllerTest {
   @Test
   void ignoresAPauseAndRepeatedFanOuts() {
     nowMillis += 5000;
-    controller.handleTick(5000, 0, nowMillis);
+    controller.handleTick(5000, 0, 0, nowMillis);
     assertFalse(controller.isSaturated());
     for (int tick = 0; tick < 1000; tick++) {
       nowMillis += TICK_MILLIS;
-      controller.handleTick(tick % 45L * TICK_MILLIS, 0, nowMillis);
+      controller.handleTick(tick % 45L * TICK_MILLIS, 0, 0, nowMillis);
       assertFalse(controller.isSaturated());
     }
   }
@@ -97,7 +107,7 @@ class OverloadControllerTest {
       for (int count = readsPerSecond * TICK_MILLIS / 1000; count > 0; count--) {
         readNextClient();
       }
-      controller.handleTick(nowMillis - drainedMillis, readCount, nowMillis);
+      controller.handleTick(nowMillis - drainedMillis, readCount, readCount, nowMillis);
     }
   }
 

@@ -245,7 +245,8 @@ public final class Gateway {
     handshakeGate.updateState(
         activity == RecoveryGate.Activity.BURST ? activity : RecoveryGate.Activity.IDLE,
         tickMillis);
-    overload.handleTick(ByteStream.getQueueLagMillis(), ByteStream.getVisitCount(), reports.workCount, tickMillis);
+    overload.handleTick(
+        ByteStream.getQueueLagMillis(), ByteStream.getVisitCount(), reports.workCount, tickMillis);
     if (creditGate.isOpen() && !isSaturated()) {
       credits.grantCredit(uploader, tickMillis);
     }

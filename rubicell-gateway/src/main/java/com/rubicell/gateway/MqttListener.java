@@ -152,8 +152,7 @@ public final class MqttListener implements AutoCloseable {
             new CertificateSelector(
                 tlsContext.get().get(),
                 queuesByLoop.computeIfAbsent(
-                    channel.eventLoop(),
-                    loop -> new HandshakeQueue(loop, gateway::admitHandshake)),
+                    channel.eventLoop(), loop -> new HandshakeQueue(loop, gateway::admitHandshake)),
                 context -> {
                   if (channel.closeFuture().isDone()) {
                     return;

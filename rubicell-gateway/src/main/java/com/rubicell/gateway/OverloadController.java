@@ -3,8 +3,8 @@ package com.rubicell.gateway;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Keeps the load of the node thread within its CPU time, whatever takes that time.

@@ -94,7 +94,8 @@ class HubOverloadTest {
 
   private void readInput(Hub hub) {
     if (nowMillis >= hub.attachMillis) {
-      long work = hub.isAttached ? (nowMillis - hub.readMillis) * BATTERY_COUNT / 1000 : ATTACHMENT_WORK;
+      long work =
+          hub.isAttached ? (nowMillis - hub.readMillis) * BATTERY_COUNT / 1000 : ATTACHMENT_WORK;
       hub.isAttached = true;
       hub.readMillis = nowMillis;
       availableWork -= work;

@@ -82,10 +82,7 @@ public final class NodeMain {
       case API -> ApiNode.start(context);
       case DISPATCH -> DispatchNode.start(context, heapLimit);
       case METERING -> MeteringNode.start(context);
-      case GATEWAY -> {
-        heapLimit.followAllocationRate();
-        GatewayNode.start(context);
-      }
+      case GATEWAY -> GatewayNode.start(context);
       case SETTLER -> SettlerNode.start(context);
     }
   }

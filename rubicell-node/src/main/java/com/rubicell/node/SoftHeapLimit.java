@@ -1,7 +1,6 @@
 package com.rubicell.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.ref.Reference;
@@ -21,15 +20,10 @@ public final class SoftHeapLimit {
   /** Relocation and an allocation can each need one of ZGC's 32 MiB pages beyond the limit. */
   private static final long HEADROOM_BYTES = 64 << 20;
 
-  private static final int BURST_SECONDS = 4;
-  private static final long MAX_BURST_BYTES = 384 << 20;
-
   private static final int TOUCH_BLOCK_BYTES = 32 << 10;
 
   private volatile long reservedBytes;
   private volatile long touchedBytes;
-  private volatile boolean followsAllocationRate;
-  private long allocatedBytes;
   private boolean isAdjusting;
 
   /** Creates a limit that has no effect. */
@@ -65,24 +59,6 @@ public final class SoftHeapLimit {
     reservedBytes = byteCount;
   }
 
-  /**
-   * Keeps room for {@link #BURST_SECONDS} of the current allocation. A storm of handshakes
-   * allocates 80 MB a second, and its collections would cost two thirds as much as the handshakes.
-   */
-  void followAllocationRate() {
-    followsAllocationRate = true;
-  }
-
-  /** Call it once a second. */
-  private long measureBurstBytes() {
-    long previousBytes = allocatedBytes;
-    if (followsAllocationRate) {
-      allocatedBytes =
-          ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
-    }
-    return Math.min(BURST_SECONDS * (allocatedBytes - previousBytes), MAX_BURST_BYTES);
-  }
-
   /** Returns whether the reserved heap is resident, as far as it will be. */
   boolean isResident() {
     return !isAdjusting || !needsTouching(computeResidentBytes(reservedBytes));
@@ -106,8 +82,7 @@ public final class SoftHeapLimit {
     long maxBytes = Runtime.getRuntime().maxMemory();
     // Growing would stall a new leader, so more frequent collections come first.
     long neededBytes = 3 * liveBytes <= 2 * reservedBytes ? reservedBytes : 2 * liveBytes;
-    long requestedBytes =
-        Math.max(Math.max(configuredBytes, neededBytes), liveBytes + measureBurstBytes());
+    long requestedBytes = Math.max(configuredBytes, neededBytes);
     long targetBytes = computeResidentBytes(requestedBytes);
     if (reservedBytes > 0 && needsTouching(targetBytes)) {
       hotSpot.setVMOption(OPTION_NAME, Long.toString(maxBytes));

@@ -19,6 +19,30 @@ public final class JvmOptions {
   public static final List<String> NO_SPECULATION_OPTIONS =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
+  /**
+   * A gateway has no election timeout, so it can afford short pauses for a cheaper collector. The
+   * small young generation bounds them while sessions start. See journal/jvm-tuning.md.
+   */
+  private static final List<String> GATEWAY_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:ParallelGCThreads=1",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:GCTimeRatio=3",
+          "-XX:G1HeapRegionSize=2m",
+          "-Xmn20m",
+          "-Xms96m",
+          "-Xmx6g",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+UseCompressedOops",
+          "-XX:SharedArchiveFile=",
+          "-XX:CICompilerCount=2",
+          "-XX:MaxInlineLevel=6",
+          "-XX:FreqInlineSize=120",
+          "-XX:InlineSmallCode=1000");
+
   private JvmOptions() {}
 
   /**
@@ -62,6 +86,8 @@ public final class JvmOptions {
               "-XX:CompileThresholdScaling=0.25",
               "-Xms64m",
               "-Xmx2g"));
+    } else if (role == NodeRole.GATEWAY) {
+      options.addAll(GATEWAY_OPTIONS);
     } else if (role == NodeRole.SETTLER) {
       options.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4", "-Xms64m", "-Xmx12g"));
     } else {

@@ -62,7 +62,7 @@ public final class ThreadScheduler {
                   CRITICAL,
                   "ForkJoinPool",
                   CRITICAL));
-      case GATEWAY -> startScanning(BULK, Map.of("node-", YIELDING_BULK));
+      case GATEWAY -> startScanning(BULK, Map.of("node-", YIELDING_BULK, "GC Thread", CRITICAL));
       case METERING -> startScanning(BULK, Map.of());
       case SETTLER -> startForSettler();
     }

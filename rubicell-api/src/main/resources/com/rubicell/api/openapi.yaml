@@ -666,6 +666,19 @@ paths:
           description: An RFC 6962 consistency proof.
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log-checkpoints/{seal}:
+    get:
+      operationId: getLogCheckpoint
+      summary: A seal's checkpoint, signed by one settler for C2SP witnesses
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: seal, in: path, required: true, schema: {type: integer, format: int64}}
+        - {name: origin, in: query, required: true, description: The name of a key that `rubicell log-keys` prints., schema: {type: string}}
+      responses:
+        "200":
+          description: A signed note.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
       operationId: getOpenApiDocument

@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
  * @param treeSize the index of that cut
  */
 public record Checkpoint(String clusterId, long treeSize, Digest rootHash, long sealNumber) {
+  static final String ORIGIN_PREFIX = "rubicell/";
+
   private static final Pattern BODY =
       Pattern.compile("rubicell/([^\n]+)/dispatch\n([^\n]+)\n([^\n]+)\nseal ([^\n]+)\n");
 
@@ -33,16 +35,16 @@ public record Checkpoint(String clusterId, long treeSize, Digest rootHash, long 
     return checkpoint;
   }
 
-  String formatBody() {
-    return "rubicell/"
-        + clusterId
-        + "/dispatch\n"
-        + treeSize
-        + "\n"
-        + TextEncodings.encodeBase64(rootHash.toBytes())
-        + "\nseal "
-        + sealNumber
-        + "\n";
+  public static String formatOrigin(String clusterId) {
+    return ORIGIN_PREFIX + clusterId + "/dispatch";
+  }
+
+  public String formatBody() {
+    return formatTreeHead(formatOrigin(clusterId)) + "seal " + sealNumber + "\n";
+  }
+
+  String formatTreeHead(String origin) {
+    return origin + "\n" + treeSize + "\n" + TextEncodings.encodeBase64(rootHash.toBytes()) + "\n";
   }
 
   /** Returns the bytes that a settler signs. */

@@ -1,7 +1,5 @@
 package com.rubicell.attestation;
 
-import com.rubicell.protocol.Digest;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -24,38 +22,34 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
   /**
    * One signature line.
    *
-   * @param value the base64 of the four-byte key id followed by the Ed25519 signature
+   * @param value the base64 of the four-byte key id followed by the signature
    */
   public record NoteSignature(String keyName, String value) {
-    private static final int KEY_ID_BYTES = 4;
-
     public static NoteSignature create(TrustedKey key, byte[] signature) {
-      return new NoteSignature(
-          key.signer().toString(),
-          TextEncodings.encodeBase64(Arrays.concatenate(computeKeyId(key), signature)));
+      return createNoteKey(key).createLine(signature);
+    }
+
+    public static List<NoteSignature> parseLines(String text) {
+      var signatures = new ArrayList<NoteSignature>();
+      for (String line : TextEncodings.splitLines(text)) {
+        Matcher matcher = SIGNATURE_LINE.matcher(line);
+        if (!matcher.matches()) {
+          throw new AttestationException(
+              "malformed signature line " + TextEncodings.quoteText(line));
+        }
+        signatures.add(new NoteSignature(matcher.group(1), matcher.group(2)));
+      }
+      return signatures;
+    }
+
+    public String format() {
+      return SIGNATURE_PREFIX + keyName + " " + value + "\n";
     }
 
     /** Returns the signature without its key id. */
     public byte[] decodeSignature() {
       byte[] bytes = TextEncodings.decodeBase64("signature of " + keyName, value);
-      return Arrays.copyOfRange(bytes, KEY_ID_BYTES, bytes.length);
-    }
-
-    private boolean isValid(TrustedKey key, byte[] message) {
-      if (!keyName.equals(key.signer().toString())) {
-        return false;
-      }
-      byte[] bytes = TextEncodings.decodeBase64("signature of " + keyName, value);
-      return bytes.length > KEY_ID_BYTES
-          && Arrays.areEqual(Arrays.copyOf(bytes, KEY_ID_BYTES), computeKeyId(key))
-          && key.key().verifySignature(message, decodeSignature());
-    }
-
-    private static byte[] computeKeyId(TrustedKey key) {
-      byte[] name = key.signer().toString().getBytes(StandardCharsets.UTF_8);
-      byte[] separatorAndAlgorithm = {'\n', 0x01};
-      byte[] hashInput = Arrays.concatenate(name, separatorAndAlgorithm, key.key().toBytes());
-      return Arrays.copyOf(Digest.compute(hashInput).toBytes(), KEY_ID_BYTES);
+      return Arrays.copyOfRange(bytes, NoteKey.KEY_ID_BYTES, bytes.length);
     }
   }
 
@@ -66,14 +60,7 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
       throw new AttestationException(
           "expected a checkpoint, an empty line and signature lines, each ending in a line feed");
     }
-    var signatures = new ArrayList<NoteSignature>();
-    for (String line : TextEncodings.splitLines(text.substring(separatorIndex + 2))) {
-      Matcher matcher = SIGNATURE_LINE.matcher(line);
-      if (!matcher.matches()) {
-        throw new AttestationException("malformed signature line " + TextEncodings.quoteText(line));
-      }
-      signatures.add(new NoteSignature(matcher.group(1), matcher.group(2)));
-    }
+    List<NoteSignature> signatures = NoteSignature.parseLines(text.substring(separatorIndex + 2));
     return new SignedCheckpoint(
         Checkpoint.parseBody(text.substring(0, separatorIndex + 1)), signatures);
   }
@@ -81,7 +68,7 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
   public String format() {
     var text = new StringBuilder(checkpoint.formatBody()).append('\n');
     for (NoteSignature signature : signatures) {
-      text.append(SIGNATURE_PREFIX + signature.keyName() + " " + signature.value() + "\n");
+      text.append(signature.format());
     }
     return text.toString();
   }
@@ -95,9 +82,13 @@ public record SignedCheckpoint(Checkpoint checkpoint, List<NoteSignature> signat
               + ", but the trust file is for cluster "
               + trustFile.clusterId());
     }
-    byte[] message = checkpoint.encodeSignedMessage();
+    String body = checkpoint.formatBody();
     trustFile.requireQuorum(
         checkpoint.sealNumber(),
-        key -> signatures.stream().anyMatch(signature -> signature.isValid(key, message)));
+        key -> createNoteKey(key).findSignature(body, signatures).isPresent());
+  }
+
+  private static NoteKey createNoteKey(TrustedKey key) {
+    return new NoteKey(key.signer().toString(), NoteKey.Type.LOG, key.key());
   }
 }

@@ -20,12 +20,20 @@ class SpecificationVectorsTest {
   static List<String> createVectors() {
     StatementClaim claim = TestKeys.createClaim("example", 2);
     Attestation attestation = TestKeys.signClaim(claim, TestKeys.SETTLER_0, TestKeys.SETTLER_1);
+    Checkpoint checkpoint = TestKeys.createCheckpoint(createLeaves(7));
+    var log = new LogCheckpoint(checkpoint, TestKeys.SETTLER_0.getVerificationKey());
+    SigningKey witness = TestKeys.createKey(4);
+    var witnessKey =
+        new NoteKey("witness.example", NoteKey.Type.COSIGNATURE, witness.getVerificationKey());
     return List.of(
+        LogCheckpoint.createLogKey(log.settlerKey()) + "\n" + witnessKey + "\n",
+        log.signNote(TestKeys.SETTLER_0)
+            + witnessKey.signText(witness, log.formatBody(), 1_800_000_000).format(),
         TestKeys.TRUST_FILE.format(),
         new String(claim.encodePayload(), UTF_8) + "\n",
         new String(attestation.encodeEnvelope(), UTF_8) + "\n",
         MerkleFrontier.EMPTY.appendLeaves(createLeaves(3)).format(),
-        TestKeys.signCheckpoint(TestKeys.createCheckpoint(createLeaves(7))).format(),
+        TestKeys.signCheckpoint(checkpoint).format(),
         TestKeys.createProof(3, createLeaves(7)).format(),
         Receipt.sign("example", "peak-1", 5, hashText("5"), hashText("request"), TestKeys.API_0)
                 .toJson()

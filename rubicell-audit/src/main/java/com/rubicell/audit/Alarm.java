@@ -11,7 +11,8 @@ record Alarm(Kind kind, String message) {
     RECEIPT,
     OVERDUE,
     BASELINE,
-    CORRECTION;
+    CORRECTION,
+    WITNESS;
 
     String getLabel() {
       return name().toLowerCase(Locale.ROOT);

@@ -1,5 +1,7 @@
 package com.rubicell.audit;
 
+import static java.util.function.Predicate.not;
+
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -69,11 +72,7 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
       description = "A file to which the operator appends its receipts. Repeatable.")
   private List<Path> receiptsFiles = new ArrayList<>();
 
-  @Option(
-      names = "--peer-checkpoint",
-      paramLabel = "FILE",
-      description = "A copy of another party's checkpoint.txt, which you keep current. Repeatable.")
-  private List<Path> peerCheckpointFiles = new ArrayList<>();
+  @Mixin private ExchangeOptions exchangeOptions = new ExchangeOptions();
 
   @Option(
       names = "--accept-entry",
@@ -113,9 +112,13 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Auditor.Settings settings = createSettings();
     try (ApiClient apiClient = createApiClient();
-        var directory = new StateDirectory(stateDirectory)) {
+        var directory = new StateDirectory(stateDirectory);
+        var exchange = new CheckpointExchange(exchangeOptions, directory, trustFile)) {
       return runAudit(
-          new Auditor(settings, directory, spec.commandLine().getOut()), apiClient, directory);
+          new Auditor(settings, directory, spec.commandLine().getOut()),
+          exchange,
+          apiClient,
+          directory);
     } catch (IOException | AttestationException | IllegalArgumentException e) {
       printError(describeError(e));
       return 2;
@@ -134,7 +137,6 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
         Set.copyOf(acceptedEntries),
         Set.copyOf(acceptedBaselinePeriods),
         Set.copyOf(parseDigests("--accept-correction", acceptedCorrections)),
-        peerCheckpointFiles,
         from,
         overdueSeconds);
   }
@@ -147,37 +149,40 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
     }
   }
 
-  private int runAudit(Auditor auditor, ApiClient apiClient, StateDirectory directory)
+  private int runAudit(
+      Auditor auditor, CheckpointExchange exchange, ApiClient apiClient, StateDirectory directory)
       throws IOException, InterruptedException {
     Set<Alarm> previousAlarms = Set.of();
-    String previousError = "";
+    List<String> previousErrors = List.of();
     while (true) {
-      String error = "";
       // A statement that is published during a long verification is not in its listing.
       Instant listingTime = getTime();
-      try {
-        try {
-          auditor.auditNewStatements(new StatementClient(apiClient));
-        } finally {
-          auditor.comparePeerCheckpoints();
-        }
-      } catch (IOException | AttestationException | IllegalArgumentException e) {
-        // An outage or a partly written receipts file. If it lasts, a statement becomes overdue.
-        error = describeError(e);
-        if (!error.equals(previousError)) {
-          printError(error);
-        }
-      }
+      var client = new StatementClient(apiClient);
+      var errors = new ArrayList<String>();
+      // After an outage or a partly written receipts file that lasts, a statement becomes overdue.
+      runStep(() -> auditor.auditNewStatements(client), errors);
+      exchange.listSteps(client, auditor.getLastSeal()).forEach(step -> runStep(step, errors));
+      errors.stream().filter(not(previousErrors::contains)).forEach(this::printError);
       var alarms = new LinkedHashSet<>(auditor.listAlarms(listingTime));
+      alarms.addAll(exchange.listAlarms(listingTime.minusSeconds(overdueSeconds)));
       printAlarms("RESOLVED", previousAlarms, alarms);
       printAlarms("ALARM", alarms, previousAlarms);
       directory.writeMetrics(alarms, getTime());
       if (!followsStatements || auditor.hasFailedBundle() || System.out.checkError()) {
-        return !alarms.isEmpty() ? 1 : error.isEmpty() ? 0 : 3;
+        return !alarms.isEmpty() ? 1 : errors.isEmpty() ? 0 : 3;
       }
       previousAlarms = alarms;
-      previousError = error;
+      previousErrors = errors;
       Thread.sleep(auditor.getPollInterval());
+    }
+  }
+
+  /** A step that fails hides no other step's alarm. */
+  private static void runStep(CheckpointExchange.Step step, List<String> errors) {
+    try {
+      step.run();
+    } catch (IOException | AttestationException | IllegalArgumentException e) {
+      errors.add(describeError(e));
     }
   }
 

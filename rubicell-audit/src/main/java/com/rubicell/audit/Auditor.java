@@ -59,7 +59,6 @@ final class Auditor {
       Set<Long> acceptedEntries,
       Set<Long> acceptedBaselinePeriods,
       Set<Digest> acceptedCorrections,
-      List<Path> peerCheckpointFiles,
       String from,
       int overdueSeconds) {}
 
@@ -77,7 +76,6 @@ final class Auditor {
 
   private List<Alarm> listingAlarms = List.of();
   private Optional<Alarm> bundleFailure = Optional.empty();
-  private Optional<Alarm> peerAlarm = Optional.empty();
   private boolean needsListing = true;
   private long lastSaveNanos = System.nanoTime();
 
@@ -146,29 +144,14 @@ final class Auditor {
     needsListing = history.hasDueRevision();
   }
 
-  /** Needs no cluster. A file that cannot be read hides no other file's fork. */
-  void comparePeerCheckpoints() throws IOException {
-    var errors = new ArrayList<String>();
-    for (Path file : settings.peerCheckpointFiles()) {
-      try {
-        checkpoints.addPeerCheckpoint(
-            TrustInputs.readCheckpoint(file, TrustInputs.readTrustFile(settings.trustFile())));
-      } catch (AttestationException e) {
-        errors.add(String.valueOf(e.getMessage()));
-      }
-    }
-    peerAlarm =
-        checkpoints.compareCheckpoints(
-            periods.isEmpty() ? 0 : periods.lastEntry().getValue().seal());
-    if (!errors.isEmpty()) {
-      throw new IOException(String.join("; ", errors));
-    }
+  /** Returns the number of the last seal up to which every period is verified, or 0. */
+  long getLastSeal() {
+    return periods.isEmpty() ? 0 : periods.lastEntry().getValue().seal();
   }
 
   List<Alarm> listAlarms(Instant now) {
     var alarms = new ArrayList<>(listingAlarms);
     bundleFailure.ifPresent(alarms::add);
-    peerAlarm.ifPresent(alarms::add);
     alarms.addAll(history.listUnpinnedRulesets(settings.pinnedRulesets()));
     periods.forEach((period, verified) -> addReceiptAlarms(period, verified.receipts(), alarms));
     history.getMismatchedBaselines().stream()

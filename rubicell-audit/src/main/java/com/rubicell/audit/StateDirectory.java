@@ -141,6 +141,10 @@ final class StateDirectory implements AutoCloseable {
     lockChannel.close();
   }
 
+  Path getRoot() {
+    return root;
+  }
+
   CheckpointStore openCheckpointStore() throws IOException {
     return new CheckpointStore(root);
   }
@@ -150,7 +154,11 @@ final class StateDirectory implements AutoCloseable {
   }
 
   static void replaceFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), content);
+    replaceFile(file, content, file.resolveSibling(file.getFileName() + ".tmp"));
+  }
+
+  static void replaceFile(Path file, byte[] content, Path temporaryFile) throws IOException {
+    Files.write(temporaryFile, content);
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       channel.force(true);
     }

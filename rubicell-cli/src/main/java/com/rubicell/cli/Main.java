@@ -13,9 +13,11 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -29,8 +31,8 @@ import picocli.CommandLine.Command;
     usageHelpWidth = 100)
 public final class Main {
   /**
-   * The command {@code foo} is the class {@code FooCommand}. Only the requested one is loaded,
-   * which keeps start-up short.
+   * The command {@code foo-bar} is the class {@code FooBarCommand}. Only the requested one is
+   * loaded, which keeps start-up short.
    */
   private static final List<String> COMMAND_NAMES =
       List.of(
@@ -55,6 +57,7 @@ public final class Main {
           "payout",
           "audit",
           "compare",
+          "log-keys",
           "journal",
           "archive",
           "restore",
@@ -62,6 +65,7 @@ public final class Main {
           "bench",
           "conformance");
 
+  private static final Pattern WORD_START = Pattern.compile("(?:^|-)(.)");
   private static final String INTEGER_DESCRIPTION = "a whole number without a unit";
 
   private Main() {}
@@ -85,8 +89,9 @@ public final class Main {
             name,
             Class.forName(
                 "com.rubicell.cli."
-                    + Character.toUpperCase(name.charAt(0))
-                    + name.substring(1)
+                    + WORD_START
+                        .matcher(name)
+                        .replaceAll(word -> word.group(1).toUpperCase(Locale.ROOT))
                     + "Command"));
       } catch (ClassNotFoundException e) {
         throw new IllegalStateException("this build lacks the command " + name, e);

@@ -2,9 +2,11 @@ package com.rubicell.settler;
 
 import com.rubicell.attestation.Attestation;
 import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.LogCheckpoint;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
+import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
@@ -51,6 +53,7 @@ final class Publisher implements SignatureExchange.Listener {
   private final String clusterId;
   private final StatementStore store;
   private final Catalog catalog;
+  private final Supplier<KeyRing> keyRing;
   private final SignatureExchange exchange;
   private final Map<NodeId, Long> disagreementNanosByPeer = new ConcurrentHashMap<>();
   private CompletableFuture<Void> lastPublication = CompletableFuture.allOf();
@@ -68,6 +71,7 @@ final class Publisher implements SignatureExchange.Listener {
     this.clusterId = clusterId;
     this.store = store;
     this.catalog = store.getCatalog();
+    this.keyRing = keyRing;
     this.exchange = new SignatureExchange(environment, peers, keyRing, this);
   }
 
@@ -156,6 +160,25 @@ final class Publisher implements SignatureExchange.Listener {
     return claim.revision() > 0
         ? quorum.thenAccept(catalogWriter)
         : publishInOrder(quorum, catalogWriter);
+  }
+
+  /** Signs only a checkpoint that has a quorum, so that the log never forks. Thread-safe. */
+  Optional<String> signLogCheckpoint(long sealNumber, String origin) throws IOException {
+    Optional<SigningKey> key =
+        keyRing
+            .get()
+            .findSigningKey(sealNumber)
+            .filter(
+                own -> LogCheckpoint.createLogKey(own.getVerificationKey()).name().equals(origin));
+    if (key.isEmpty()) {
+      return Optional.empty();
+    }
+    return catalog
+        .findManifest(sealNumber)
+        .map(seal -> SignedCheckpoint.parse(seal.checkpoint()).checkpoint())
+        .map(
+            checkpoint ->
+                new LogCheckpoint(checkpoint, key.get().getVerificationKey()).signNote(key.get()));
   }
 
   /**

@@ -172,7 +172,11 @@ public final class Settler {
     var settler =
         new Settler(
             context, subscriber, dispatchClient, reachesDispatchMajority, hasLoadedRevocations);
-    QueryServer.startServer(context.getEnvironment(), settler.store, Thread::startVirtualThread);
+    QueryServer.startServer(
+        context.getEnvironment(),
+        settler.store,
+        settler.publisher::signLogCheckpoint,
+        Thread::startVirtualThread);
     settler.fetchCommitIndex(dispatchClient);
     context.setStatusSource(settler::getStatus);
     settler.registerGauge("complete.seal", settler.catalog::getLastCompleteSeal);

@@ -2,6 +2,7 @@ package com.rubicell.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.rubicell.attestation.Checkpoint;
 import com.rubicell.attestation.ConsistencyProof;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.client.operator.ApiClient;
@@ -151,6 +152,10 @@ final class SyntheticPublisher implements AutoCloseable, LikeDayBaselines.Statem
         switch (path[2]) {
           case "statement-files" ->
               Files.readAllBytes(root.resolve("bundles").resolve(query.getOrDefault("source", "")));
+          case "log-checkpoints" ->
+              BundleSigner.signLogCheckpoint(
+                      readCheckpoint(Long.parseLong(path[3])), query.getOrDefault("origin", ""))
+                  .getBytes(UTF_8);
           case "consistency-proof" ->
               createProof(getNumber(query, "old_size"), getNumber(query, "new_size"));
           default ->
@@ -163,6 +168,17 @@ final class SyntheticPublisher implements AutoCloseable, LikeDayBaselines.Statem
     exchange.sendResponseHeaders(200, body.length == 0 ? -1 : body.length);
     exchange.getResponseBody().write(body);
     exchange.close();
+  }
+
+  private Checkpoint readCheckpoint(long sealNumber) {
+    String bundleName =
+        summaries.stream()
+            .filter(summary -> summary.seal() == sealNumber)
+            .findFirst()
+            .orElseThrow()
+            .formatBundleName();
+    return CheckpointStore.readCheckpoint(root.resolve("bundles/" + bundleName + "/checkpoint.txt"))
+        .checkpoint();
   }
 
   private static long getNumber(Map<String, String> query, String name) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.rubicell.attestation.LogCheckpoint;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SignedCheckpoint;
@@ -471,6 +472,17 @@ class StatementPublicationTest {
     assertEquals(
         List.of("settler-0", "settler-1"),
         checkpoint.signatures().stream().map(NoteSignature::keyName).toList());
+    for (TrustedKey key : TrustInputs.readTrustFile(cluster.getDirectory().getTrustFile()).keys()) {
+      if (key.isTrustedForSeal(checkpoint.checkpoint().sealNumber())) {
+        Optional<String> note =
+            new StatementClient(fixture.apiClient)
+                .findLogCheckpoint(
+                    checkpoint.checkpoint().sealNumber(),
+                    LogCheckpoint.createLogKey(key.key()).name());
+        assertEquals(key.signer().equals(settlers.get(2)), note.isEmpty(), key.toString());
+        note.ifPresent(new LogCheckpoint(checkpoint.checkpoint(), key.key())::verifyNote);
+      }
+    }
     fixture.waitForStatus(settlers.get(2), "disagreeing_peers", peers -> peers.size() == 2);
     assertFalse(cluster.fetchStatus(settlers).isReady(settlers.get(2)));
 
@@ -488,6 +500,7 @@ class StatementPublicationTest {
     "/v1/statements/1/latest, 404, revision 0 of period 1 is not published",
     "/v1/statement-files?source=../signing-key.pem, 400, path must be",
     "/v1/statement-files?source=spool/0.headers, 404, is not a published file",
+    "/v1/log-checkpoints/1, 400, origin is required",
     "/v1/consistency-proof?old_size=9&new_size=8, 400, old_size must be",
     "/v1/consistency-proof?old_size=1&new_size=999999999, 404, no published checkpoint"
   })

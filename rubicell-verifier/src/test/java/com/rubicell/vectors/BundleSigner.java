@@ -2,6 +2,7 @@ package com.rubicell.vectors;
 
 import com.rubicell.attestation.Attestation;
 import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.LogCheckpoint;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SignedCheckpoint;
 import com.rubicell.attestation.SignedCheckpoint.NoteSignature;
@@ -61,6 +62,17 @@ public final class BundleSigner {
         bundleDirectory.resolve(SignedCheckpoint.FILE_NAME),
         new SignedCheckpoint(checkpoint, signatures).format());
     Files.writeString(bundleDirectory.resolve(MerkleFrontier.FILE_NAME), startTree.format());
+  }
+
+  /** Returns the note with which the settler of {@code origin} answers. */
+  public static String signLogCheckpoint(Checkpoint checkpoint, String origin) {
+    SigningKey key =
+        KEYS.stream()
+            .filter(
+                own -> LogCheckpoint.createLogKey(own.getVerificationKey()).name().equals(origin))
+            .findFirst()
+            .orElseThrow();
+    return new LogCheckpoint(checkpoint, key.getVerificationKey()).signNote(key);
   }
 
   private static SigningKey createKey(int seedByte) {

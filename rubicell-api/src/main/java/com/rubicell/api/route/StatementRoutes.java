@@ -77,6 +77,8 @@ public final class StatementRoutes {
         router,
         "/v1/consistency-proof?old_size&new_size",
         (request, _) -> sendConsistencyProof(request));
+    addRoute(
+        router, "/v1/log-checkpoints/:seal?origin", (request, _) -> sendLogCheckpoint(request));
   }
 
   /** Adds a GET endpoint whose handler runs on a virtual thread. */
@@ -207,6 +209,22 @@ public final class StatementRoutes {
             .orElseThrow(
                 () -> createNotFound("no published checkpoint reaches new_size " + newSize));
     request.sendBytes(200, TEXT, proof.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void sendLogCheckpoint(ApiRequest request) throws IOException {
+    long sealNumber = request.getLongParameter("seal", 0, 1, Long.MAX_VALUE);
+    String origin =
+        request
+            .findParameter("origin")
+            .orElseThrow(() -> ApiException.createInvalid("origin is required"));
+    String note =
+        settlers
+            .findLogCheckpoint(sealNumber, origin)
+            .orElseThrow(
+                () ->
+                    createNotFound(
+                        "no available settler signs seal " + sealNumber + " for origin " + origin));
+    request.sendBytes(200, TEXT, note.getBytes(StandardCharsets.UTF_8));
   }
 
   public BundleListing findBundle(ApiRequest request) throws IOException {

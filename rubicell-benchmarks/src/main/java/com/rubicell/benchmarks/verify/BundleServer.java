@@ -70,7 +70,10 @@ public final class BundleServer implements PublishedContent {
       node.start(
           context ->
               QueryServer.startServer(
-                  context.getEnvironment(), content, Thread::startVirtualThread));
+                  context.getEnvironment(),
+                  content,
+                  (_, _) -> Optional.empty(),
+                  Thread::startVirtualThread));
       System.out.println("Serving " + content.summary.formatBundleName());
       Thread.sleep(Duration.ofHours(1));
     }

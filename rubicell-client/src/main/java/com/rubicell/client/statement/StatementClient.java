@@ -219,11 +219,21 @@ public final class StatementClient {
     long treeSize = SignedCheckpoint.parse(checkpointText).checkpoint().treeSize();
     Files.write(
         bundleDirectory.resolve(ConsistencyProof.FILE_NAME),
-        getBody(
-            "/v1/consistency-proof?old_size="
-                + Math.min(treeSize, storedCheckpoint.treeSize())
-                + "&new_size="
-                + Math.max(treeSize, storedCheckpoint.treeSize())));
+        getConsistencyProof(
+            Math.min(treeSize, storedCheckpoint.treeSize()),
+            Math.max(treeSize, storedCheckpoint.treeSize())));
+  }
+
+  public byte[] getConsistencyProof(long oldSize, long newSize) throws IOException {
+    return getBody("/v1/consistency-proof?old_size=" + oldSize + "&new_size=" + newSize);
+  }
+
+  /**
+   * Returns the unverified note, or empty if the settler of {@code origin} does not sign it now.
+   */
+  public Optional<String> findLogCheckpoint(long sealNumber, String origin) throws IOException {
+    return findBody("/v1/log-checkpoints/" + sealNumber + "?origin=" + encodeParameter(origin))
+        .map(bytes -> new String(bytes, StandardCharsets.UTF_8));
   }
 
   private boolean isClosedBeforeEntry(long period, long entryIndex) throws IOException {

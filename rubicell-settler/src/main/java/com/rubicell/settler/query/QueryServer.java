@@ -17,25 +17,34 @@ public final class QueryServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryServer.class);
   private static final int MAX_ACTIVE_QUERIES = 64;
 
+  /** Signs a published checkpoint for witnesses, if this settler has the key of {@code origin}. */
+  @FunctionalInterface
+  public interface LogSigner {
+    Optional<String> signCheckpoint(long sealNumber, String origin) throws IOException;
+  }
+
   private record QueryId(NodeId source, long requestId) {}
 
   private final Environment environment;
   private final PublishedContent content;
+  private final LogSigner logSigner;
   private final Executor executor;
   private final Set<QueryId> activeQueries = new HashSet<>();
 
-  private QueryServer(Environment environment, PublishedContent content, Executor executor) {
+  private QueryServer(
+      Environment environment, PublishedContent content, LogSigner logSigner, Executor executor) {
     this.environment = environment;
     this.content = content;
+    this.logSigner = logSigner;
     this.executor = executor;
   }
 
   public static void startServer(
-      Environment environment, PublishedContent content, Executor executor) {
+      Environment environment, PublishedContent content, LogSigner logSigner, Executor executor) {
     environment.registerHandler(
         SettlerQuery.class,
         Set.of(NodeRole.API, NodeRole.SETTLER),
-        new QueryServer(environment, content, executor)::handleQuery);
+        new QueryServer(environment, content, logSigner, executor)::handleQuery);
   }
 
   private void handleQuery(NodeId source, SettlerQuery query) {
@@ -83,6 +92,8 @@ public final class QueryServer {
                     .map(SettlerAnswer.Bundle::new);
             case SettlerQuery.GetProof(long oldSize, long newSize) ->
                 content.findConsistencyProof(oldSize, newSize).map(SettlerAnswer.Proof::new);
+            case SettlerQuery.GetLogCheckpoint(long sealNumber, String origin) ->
+                logSigner.signCheckpoint(sealNumber, origin).map(SettlerAnswer.Proof::new);
             case SettlerQuery.ReadChunk(String path, long offset) ->
                 content
                     .readChunk(

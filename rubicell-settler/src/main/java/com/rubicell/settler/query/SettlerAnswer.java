@@ -35,7 +35,7 @@ public record SettlerAnswer(long requestId, Body body) implements Message {
   /** Answers {@link SettlerQuery.ReadChunk}. */
   public record Chunk(long fileSizeBytes, byte[] bytes) implements Body {}
 
-  /** Answers {@link SettlerQuery.GetProof}. */
+  /** Answers {@link SettlerQuery.GetProof} and {@link SettlerQuery.GetLogCheckpoint}. */
   public record Proof(String text) implements Body {}
 
   /** This settler has not published what the query names. */

@@ -133,6 +133,15 @@ public final class SettlerClient implements FileSource {
         .findFirst();
   }
 
+  /** Returns empty if the seal is not published, or the settler of {@code origin} is down. */
+  public Optional<String> findLogCheckpoint(long sealNumber, String origin) throws IOException {
+    return executeQuery(
+            new SettlerQuery.GetLogCheckpoint(sealNumber, origin), SettlerAnswer.Proof.class)
+        .stream()
+        .map(SettlerAnswer.Proof::text)
+        .findFirst();
+  }
+
   @Override
   public Optional<InputStream> openFile(String path) throws IOException {
     return openFile(path, 0, Long.MAX_VALUE).map(InputStream.class::cast);

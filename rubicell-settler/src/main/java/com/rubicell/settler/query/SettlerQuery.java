@@ -4,6 +4,7 @@ import com.rubicell.model.statement.RelativePaths;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
 
 /** A read request to a settler. The sender repeats it until a {@link SettlerAnswer} arrives. */
 @MessageId(400)
@@ -12,7 +13,8 @@ public record SettlerQuery(long requestId, Body body) implements Message {
   static final int MAX_CHUNK_BYTES = 512 << 10;
 
   /** The kinds of request. */
-  public sealed interface Body permits ListStatements, GetBundle, ReadChunk, GetProof {}
+  public sealed interface Body
+      permits ListStatements, GetBundle, ReadChunk, GetProof, GetLogCheckpoint {}
 
   /**
    * Requests the first page of the periods from {@code fromPeriod} to {@code toPeriod}, inclusive.
@@ -44,6 +46,12 @@ public record SettlerQuery(long requestId, Body body) implements Message {
       }
     }
   }
+
+  /**
+   * Requests a published checkpoint as a note of the log {@code origin}, which one settler signs.
+   */
+  @Since(6)
+  public record GetLogCheckpoint(long sealNumber, String origin) implements Body {}
 
   @Override
   public Lane getLane() {

@@ -2,8 +2,12 @@ package com.rubicell.verifier.command;
 
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.ForkProof;
+import com.rubicell.attestation.TrustFile;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,11 +25,11 @@ import picocli.CommandLine.Spec;
 public class CompareCheckpointsCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Parameters(index = "0", paramLabel = "FIRST", description = "A checkpoint file.")
-  private Path firstFile = Path.of("");
-
-  @Parameters(index = "1", paramLabel = "SECOND", description = "Another one.")
-  private Path secondFile = Path.of("");
+  @Parameters(
+      arity = "1..2",
+      paramLabel = "FILE",
+      description = "The proof that an audit wrote, or two checkpoint files.")
+  private List<Path> files = new ArrayList<>();
 
   @Option(
       names = "--trust",
@@ -36,8 +40,9 @@ public class CompareCheckpointsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Checkpoint first = readCheckpoint(firstFile);
-    Checkpoint second = readCheckpoint(secondFile);
+    ForkProof proof = readProof();
+    Checkpoint first = proof.first().checkpoint();
+    Checkpoint second = proof.second().checkpoint();
     if (first.sealNumber() != second.sealNumber()) {
       throw new ParameterException(
           spec.commandLine(),
@@ -55,9 +60,22 @@ public class CompareCheckpointsCommand implements Callable<Integer> {
     return isFork ? 1 : 0;
   }
 
-  private Checkpoint readCheckpoint(Path file) {
+  private ForkProof readProof() {
     try {
-      return TrustInputs.readCheckpoint(file, TrustInputs.readTrustFile(trustFile)).checkpoint();
+      TrustFile trust = TrustInputs.readTrustFile(trustFile);
+      if (files.size() == 2) {
+        return new ForkProof(
+            TrustInputs.readCheckpoint(files.getFirst(), trust),
+            TrustInputs.readCheckpoint(files.getLast(), trust));
+      }
+      return TrustInputs.parseFile(
+          files.getFirst(),
+          text -> {
+            ForkProof proof = ForkProof.parse(text);
+            proof.first().verifyQuorum(trust);
+            proof.second().verifyQuorum(trust);
+            return proof;
+          });
     } catch (AttestationException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }

@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
       VerifyBundlesCommand.class,
       ExplainBundleCommand.class,
       DividePayoutCommand.class,
-      CompareCheckpointsCommand.class
+      CompareCheckpointsCommand.class,
+      ListLogKeysCommand.class
     })
 public final class VerifierCommand {
   private VerifierCommand() {}

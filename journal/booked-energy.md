@@ -46,16 +46,24 @@ It is not a pure flow problem, because an import needs room for its losses: a fu
 The result is therefore not proved optimal, but each row is stepped through its shares, so it is always feasible. A pure network would oversell batteries that lose under 10%, or undersell by a tenth of the stored energy.
 With 70 to 100 models, 72 offers were at least 91%. A re-split plans again from the estimated energies, gives each group of batteries its share, and orders by time to go within the group.
 
-**One limit of steps for all plans of an offer.** Newton's method starts at the power limit, where most flows are short and every repair fails. With a limit for each plan only, one offer took up to 200 ms of the node thread.
-These are 48 blocks, booked in random order at up to their offers, on 12 models (as in `OfferCostTest`). Each cell is the sum of the offers in MW, and the number that were 0:
+**No limit of steps, and no search on the node thread.** At first all plans of an offer shared 400,000 steps, about 3 ms, because one offer took up to 200 ms of the node thread. Beside 48 reversing blocks,
+the offers then totalled 50% to 99% of an unlimited search's. These are 48 blocks, booked in random order at up to their offers, on 12 models whose C-rates differ by a factor of 64, as in `OfferCostTest`. Times are CPU time on a busy machine,
+as the range of four schedules' means, and the greatest.
 
-| Limit | Most steps of 7 ns | C-rates within a factor of 3, reversing every 4 hours; every hour | A factor of 64 |
-|---|---|---|---|
-| None | 24,000,000 | 566, 3; 1,042, 1 | 616, 0; 964, 0 |
-| 400,000 for exchanges, and then time to go alone (chosen) | 2,300,000 | 562, 6; 996, 4 | 508, 8; 483, 25 |
-| Also ending a plan at its first shortage | 1,500,000 | 488, 17; 996, 4 | 492, 13; 636, 19 |
+| Without the limit | One plan, ms | One offer, ms |
+|---|---|---|
+| As it was | 1.3 to 2.7; 30 | 14 to 27; 402 |
+| Paths searched with a bit for each row, and only the changed flows replayed | 0.7 to 1.0; 4.3 | 5.8 to 8.1; 117 |
+| Also the offer planned last, in one plan, and then verified in order of time | | 2.7 to 5.9; 52 |
+| Also a probe 4% higher, with the old search if that fits (chosen) | | 4 to 9; 64 |
 
-The last also put 2 of 2,395 offers for six blocks under 90%. Starting each plan from the previous one's shares, or searching on a worker, should recover the rest; neither was tried.
+With C-rates within a factor of 3, an offer takes about 1 ms. Against HiGHS, the third row left 23 of 384 offers under 90%, and the fourth 10. With 600 paths and 10 attempts instead of 200 and 6 it leaves 7, at about 1.5 times the cost,
+and the offers total 99.3%. Of 2,365 offers beside 40 blocks on 5 to 8 batteries, 18 were under 90%, and 2 bookings within their offers were refused. Always running the old search too did not help.
+What stands in the way is the room that an import's losses need: that makes it a generalized flow, and paths and cycles end in a local optimum. A simplex method in integers would be exact, and was not tried.
+
+A projection copies what it reads, so the node thread only captures it, in slices of 0.3 ms, and background threads search. Queries, warnings and deferred checks all run that way.
+An offer is worth nothing if the acceptance searches less, so a booking with more than 16 spans in its regions is divided there too. It keeps its position in the queue, and is divided again if an entry has changed its regions' spans
+or added a restriction meanwhile. Single plans remain on the node thread for an instruction for now, a new restriction and a re-split. Only the last is bounded, at 10 ms, which 48 blocks do not reach.
 
 **Newton's method for an offer.** In one direction each joule too many is a joule missing, so one step from the power limit is exact. It replaced a bisection of about 20 projections. After exchanges the slope can exceed 1, and up to six more projections shorten the last step.
 
@@ -101,9 +109,9 @@ The blocks reverse every 4 hours and use nearly all the energy, which is the dea
 A split does no more for each battery than before. In one quieter pair of runs, the 100 splits in 40 regions took 44 and 40 ms. Re-splits of a region with bookings make a few more passes over its batteries, which was not timed.
 
 **An instruction for now waits only for up to 128 spans.** In parallel and without exchanges, 330 regions of 48 blocks still took 13 to 20 ms. Beyond 128 spans, every replica marks the regions as unchecked, by the same rule as the leader,
-which then projects them in tasks of 2 ms and journals the result. The mark is replicated, so a change of leader loses no warning. That check has no earlier schedule to compare with, so it lists every booking that lacks energy.
+which then projects them in the background and journals the result. The mark is replicated, so a change of leader loses no warning. That check has no earlier schedule to compare with, so it lists every booking that lacks energy.
 Keeping the earlier schedules in replicated state would have doubled it. Holding back the acknowledgement for the result would have kept `at_risk` in the acceptance, and added up to a second to it.
-A capacity query runs in tasks of 2 ms. The dispatch module grew by about 570 lines, although less code was the aim.
+ The dispatch module grew by about 570 lines, although less code was the aim.
 
 ## Wrong guesses
 

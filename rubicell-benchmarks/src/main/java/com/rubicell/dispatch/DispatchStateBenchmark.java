@@ -223,7 +223,11 @@ public final class DispatchStateBenchmark {
     measureOperation(
         "fleet-wide booking, parallel",
         20,
-        () -> createPlanner(state, schedule).splitBooking(regionIndexes, amendment, PARALLEL));
+        () -> {
+          BookingPlanner planner = createPlanner(state, schedule);
+          return planner.splitBooking(
+              planner.captureBooking(regionIndexes, amendment).divideProfile(PARALLEL), PARALLEL);
+        });
     measureOperation(
         "future capacity, one direction",
         20,
@@ -232,7 +236,8 @@ public final class DispatchStateBenchmark {
                 .mapToLong(
                     index ->
                         createPlanner(state, schedule)
-                            .computeCapacityWatts(index, Direction.EXPORT, amendment.getSpan()))
+                            .captureOffer(index, amendment.getSpan())
+                            .computeWatts(Direction.EXPORT))
                 .sum());
   }
 

@@ -78,6 +78,15 @@ public interface Environment {
   }
 
   /**
+   * Runs {@code task} on a thread of its own, so that it delays no other task. It must own all the
+   * mutable data that it uses, and returns results with {@link #execute}. The caller bounds the
+   * number of running tasks. An exception stops the node. The default uses the node thread.
+   */
+  default void executeInBackground(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Has the effect of an exception in a task. It is for code that runs on the node thread but
    * outside a handler or task, such as the input of a client's socket.
    */

@@ -192,7 +192,6 @@ class BookedEnergyTest {
     assertTrue(fixture.getNowMillis() - startMillis >= 8);
   }
 
-  /** The projections of the first region take a whole task. */
   @Test
   void statesInstructedPowerAtTheTimeOfAnAnswerThatTakesSeveralTasks() {
     for (int i = 0; i < 1_000; i++) {
@@ -202,6 +201,7 @@ class BookedEnergyTest {
     var ramp = new ProfilePoints(new int[] {0, 50_000}, new long[] {0, 50_000});
     cluster.requireAccepted(fixture.createRequest("ramp", startSecond, ramp, "north"));
     fixture.runUntil(startSecond + 1);
+    cluster.awaitLeader().environment().setBackgroundDelayNanos(10_000_000);
     long queryMillis = fixture.getNowMillis();
     DispatchReply.FleetStatus status =
         cluster.runQuery(

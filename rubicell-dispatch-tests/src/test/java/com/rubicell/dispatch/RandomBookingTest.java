@@ -7,6 +7,7 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -56,12 +57,16 @@ class RandomBookingTest {
     int leaderCrashSecond = -1;
 
     Scenario(int seed, int minBatteryCount, int maxBatteryCount, boolean reverses) {
+      this(seed, minBatteryCount, maxBatteryCount, reverses, BLOCK_COUNT);
+    }
+
+    Scenario(int seed, int minBatteryCount, int maxBatteryCount, boolean reverses, int blockCount) {
       random = new Random(new SplittableRandom(seed).nextLong());
       enrolBatteries(random.nextInt(minBatteryCount, maxBatteryCount + 1));
       originMillis = fixture.getNowMillis() / 1000 * 1000;
       int sign = random.nextBoolean() ? 1 : -1;
       List<Booking> blocks = new ArrayList<>();
-      for (int i = 0, second = FIRST_SECOND; i < BLOCK_COUNT; i++) {
+      for (int i = 0, second = FIRST_SECOND; i < blockCount; i++) {
         int endSecond = second + 300 * random.nextInt(1, 9);
         blocks.add(new Booking(second, endSecond, reverses && random.nextBoolean() ? -sign : sign));
         second = endSecond;
@@ -228,6 +233,23 @@ class RandomBookingTest {
     for (double ratio : listOfferRatios(/* reverses= */ true)) {
       assertTrue(ratio >= 0.9 && ratio <= 1.000_001, "ratio=" + ratio);
     }
+  }
+
+  /** Most of these bookings are divided in the background. */
+  @Test
+  void offersMostOfWhatAnExactSolverFindsBesideDozensOfBookings() {
+    List<Double> ratios = new ArrayList<>();
+    for (int seed = 0; seed < 4; seed++) {
+      var scenario = new Scenario(seed, 5, 6, /* reverses= */ true, 40);
+      assertEquals(0, scenario.refusalCount);
+      ratios.addAll(scenario.offerRatios);
+    }
+    var summary = ratios.stream().mapToDouble(Double::doubleValue).summaryStatistics();
+    assertTrue(summary.getCount() > 140 && summary.getMax() <= 1.000_001, summary.toString());
+    assertTrue(summary.getAverage() >= 0.98, summary.toString());
+    KnownIssue.expectFailure(
+        "beside dozens of reversing blocks that are sold out, 1 offer in 100 is under 90%",
+        () -> assertTrue(summary.getMin() >= 0.9, summary.toString()));
   }
 
   @ParameterizedTest

@@ -1,7 +1,9 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.query.ProjectionJob;
 import com.rubicell.dispatch.schedule.DeferredRisks;
 import com.rubicell.dispatch.schedule.DeferredRisks.Cause;
+import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.RegionConditions;
@@ -10,17 +12,12 @@ import com.rubicell.model.dispatch.EnergyDeficit;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Makes the checks of {@link DeferredRisks} in time slices, during one leadership. */
+/** Makes the checks of {@link DeferredRisks} in the background, during one leadership. */
 final class BookingRiskReporter {
-  /** About 2 ms, so that 330 regions of 48 bookings take about a second. */
-  private static final long MAX_STEPS_PER_TICK = 30_000;
-
   private final LeaderLog log;
   private final DispatchState state;
   private final RegionConditions conditions;
-  private final List<EnergyDeficit> deficits = new ArrayList<>();
-  private List<Cause> causes = List.of();
-  private int checkedCount;
+  private boolean isChecking;
   private long lastEntryIndex;
 
   BookingRiskReporter(LeaderLog log, DispatchState state, RegionConditions conditions) {
@@ -29,43 +26,53 @@ final class BookingRiskReporter {
     this.conditions = conditions;
   }
 
-  void handleTick(long timeMillis) {
-    if (causes.isEmpty() && lastEntryIndex <= log.getAppliedIndex()) {
-      causes = state.getDeferredRisks().listOldestCauses();
-    }
-    if (causes.isEmpty()) {
+  void handleTick() {
+    if (isChecking || lastEntryIndex > log.getAppliedIndex() || !log.canUseReserve()) {
       return;
     }
-    var planner = new BookingPlanner(state, state.getSchedule(), conditions, timeMillis);
-    for (long stepCount = 0; checkedCount < causes.size() && stepCount < MAX_STEPS_PER_TICK; ) {
-      Cause cause = causes.get(checkedCount++);
-      addDeficits(planner, cause);
-      stepCount += planner.getProjection(cause.regionIndex()).getStepCount();
-    }
-    if (checkedCount == causes.size() && log.canUseReserve()) {
-      int[] regionIndexes = causes.stream().mapToInt(Cause::regionIndex).toArray();
-      lastEntryIndex =
-          log.appendEntry(
-              new BookingRiskEntry(
-                  causes.getFirst().entryIndex(), regionIndexes, List.copyOf(deficits)),
-              timeMillis);
-      causes = List.of();
-      checkedCount = 0;
-      deficits.clear();
+    List<Cause> causes = state.getDeferredRisks().listOldestCauses();
+    if (!causes.isEmpty()) {
+      isChecking = true;
+      new ProjectionJob<List<EnergyDeficit>>(
+              log,
+              () -> new BookingPlanner(state, state.getSchedule(), conditions, log.getTimeMillis()),
+              causes.size(),
+              /* maxThreadCount= */ 1,
+              (planner, i) -> {
+                EnergyProjection projection = planner.getProjection(causes.get(i).regionIndex());
+                return () -> listDeficits(projection, causes.get(i));
+              },
+              (deficits, _) -> appendEntry(causes, deficits))
+          .start();
     }
   }
 
-  private void addDeficits(BookingPlanner planner, Cause cause) {
-    int regionIndex = cause.regionIndex();
-    List<Schedule.Level> levels = state.getSchedule().getLevels(regionIndex);
-    long[] missingWattHours = planner.getProjection(regionIndex).computeMissingWattHours();
+  private void appendEntry(List<Cause> causes, List<List<EnergyDeficit>> deficits) {
+    isChecking = false;
+    if (log.canUseReserve()) {
+      lastEntryIndex =
+          log.appendEntry(
+              new BookingRiskEntry(
+                  causes.getFirst().entryIndex(),
+                  causes.stream().mapToInt(Cause::regionIndex).toArray(),
+                  deficits.stream().flatMap(List::stream).toList()),
+              log.getTimeMillis());
+    }
+  }
+
+  private static List<EnergyDeficit> listDeficits(EnergyProjection projection, Cause cause) {
+    List<Schedule.Level> levels = projection.getScheduledLevels();
+    long[] missingWattHours = projection.computeMissingWattHours();
+    List<EnergyDeficit> deficits = new ArrayList<>();
     for (int i = 0; i < levels.size(); i++) {
       Schedule.Level level = levels.get(i);
       if (missingWattHours[i] > 0
           && level.instructionIndex() < cause.entryIndex()
           && level.span().startMillis() > cause.timeMillis()) {
-        deficits.add(new EnergyDeficit(level.instructionIndex(), regionIndex, missingWattHours[i]));
+        deficits.add(
+            new EnergyDeficit(level.instructionIndex(), cause.regionIndex(), missingWattHours[i]));
       }
     }
+    return deficits;
   }
 }

@@ -11,7 +11,9 @@ import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.dispatch.split.BookingDivision;
 import com.rubicell.dispatch.split.BookingPlanner;
+import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
@@ -53,6 +55,9 @@ final class InstructionDecision {
    */
   private static final long MAX_ORDERING_LEAD_MILLIS = 60_000;
 
+  /** A booking whose regions have more spans, with its own, is divided in the background. */
+  private static final int MAX_IMMEDIATE_SPAN_COUNT = 16;
+
   private final Context context;
   private final DispatchState state;
   private final Fleet fleet;
@@ -84,7 +89,35 @@ final class InstructionDecision {
     hasSpanRule = state.isSpanRuleInForce(timeMillis);
   }
 
-  DispatchEntry createEntry() {
+  /**
+   * Returns a snapshot for a booking that is too costly to divide on the node thread, unless {@code
+   * division} is current or the booking will be refused anyway.
+   */
+  Optional<BookingDivision> captureCostlyBooking(Optional<BookingDivision> division) {
+    if (!(submission.instruction() instanceof InstructionRequest request)
+        || timeMillis - request.issuedAtMillis() > InstructionProcessor.MAX_AGE_MILLIS
+        || request.regionIds().stream().anyMatch(id -> fleet.findRegionIndex(id) < 0)
+        || division.filter(each -> isCurrent(each, request)).isPresent()) {
+      return Optional.empty();
+    }
+    int[] regionIndexes = listRegionIndexes(request);
+    if (Arrays.stream(regionIndexes).map(i -> 1 + schedule.getLevels(i).size()).sum()
+        <= MAX_IMMEDIATE_SPAN_COUNT) {
+      return Optional.empty();
+    }
+    ProfilePoints points = request.getPoints();
+    var profile =
+        new Profile(request.startAtMillis().orElseThrow(), points.offsetsMillis(), points.watts());
+    return Optional.of(createPlanner().captureBooking(regionIndexes, profile));
+  }
+
+  private boolean isCurrent(BookingDivision division, InstructionRequest request) {
+    return division.getRegionCount() == listRegionIndexes(request).length
+        && createPlanner().isCurrent(division);
+  }
+
+  /** A booking uses {@code division} if that is current. */
+  DispatchEntry createEntry(Optional<BookingDivision> division) {
     long ageMillis = timeMillis - submission.instruction().issuedAtMillis();
     if (ageMillis > InstructionProcessor.MAX_AGE_MILLIS
         && !isTimelyStop(submission, context.log())) {
@@ -105,7 +138,8 @@ final class InstructionDecision {
               + InstructionProcessor.MAX_CLOCK_LEAD_MILLIS);
     }
     return switch (submission.instruction()) {
-      case InstructionRequest request -> decideRegions(request);
+      case InstructionRequest request ->
+          decideRegions(request, division.filter(each -> isCurrent(each, request)));
       case CancellationRequest request -> decideCancellation(request);
     };
   }
@@ -122,10 +156,11 @@ final class InstructionDecision {
   }
 
   long countProjectionSteps() {
-    return BookingPlanner.countProjectionSteps(planners);
+    return planners.stream().mapToLong(BookingPlanner::countSteps).sum();
   }
 
-  private DispatchEntry decideRegions(InstructionRequest request) {
+  private DispatchEntry decideRegions(
+      InstructionRequest request, Optional<BookingDivision> division) {
     if (!hasSpanRule && !request.isCease()) {
       return createVersion1Refusal();
     }
@@ -138,10 +173,7 @@ final class InstructionDecision {
       return createRefusal(
           RefusalReason.UNKNOWN_REGION, "there is no region, because no battery is enrolled");
     }
-    int[] regionIndexes =
-        request.regionIds().isEmpty()
-            ? IntStream.range(0, fleet.getRegionCount()).toArray()
-            : request.regionIds().stream().mapToInt(fleet::findRegionIndex).sorted().toArray();
+    int[] regionIndexes = listRegionIndexes(request);
     if (!request.isCease()
         && schedule
             .getIssueOrder()
@@ -154,7 +186,7 @@ final class InstructionDecision {
     int[] lateIndexes =
         Arrays.stream(regionIndexes).filter(index -> findViolation(index).isPresent()).toArray();
     if (lateIndexes.length == 0) {
-      return decideSpan(request, regionIndexes, lateIndexes);
+      return decideSpan(request, regionIndexes, lateIndexes, division);
     }
     if (!hasSpanRule || !request.isCease() || lateIndexes.length == regionIndexes.length) {
       return createOutOfOrderRefusal(lateIndexes);
@@ -164,7 +196,14 @@ final class InstructionDecision {
         Arrays.stream(regionIndexes)
             .filter(index -> Arrays.binarySearch(lateIndexes, index) < 0)
             .toArray(),
-        lateIndexes);
+        lateIndexes,
+        division);
+  }
+
+  private int[] listRegionIndexes(InstructionRequest request) {
+    return request.regionIds().isEmpty()
+        ? IntStream.range(0, fleet.getRegionCount()).toArray()
+        : request.regionIds().stream().mapToInt(fleet::findRegionIndex).sorted().toArray();
   }
 
   private Optional<String> findViolation(int regionIndex) {
@@ -186,7 +225,10 @@ final class InstructionDecision {
   }
 
   private DispatchEntry decideSpan(
-      InstructionRequest request, int[] regionIndexes, int[] skippedIndexes) {
+      InstructionRequest request,
+      int[] regionIndexes,
+      int[] skippedIndexes,
+      Optional<BookingDivision> earlierDivision) {
     long statedStartMillis = request.startAtMillis().orElse(timeMillis);
     long startMillis = Math.max(timeMillis, statedStartMillis);
     boolean isLate = statedStartMillis < timeMillis && !request.isCease();
@@ -216,10 +258,15 @@ final class InstructionDecision {
           RefusalReason.INSUFFICIENT_CAPACITY,
           "no gateway can send setpoints: each is down, cut off or overloaded");
     }
-    Splitter.Result result =
+    ParallelLoop loop = context.splitter().getParallelLoop();
+    BookingDivision division =
         isBooking
-            ? createPlanner()
-                .splitBooking(regionIndexes, profile, context.splitter().getParallelLoop())
+            ? earlierDivision.orElseGet(
+                () -> createPlanner().captureBooking(regionIndexes, profile).divideProfile(loop))
+            : null;
+    Splitter.Result result =
+        division != null
+            ? createPlanner().splitBooking(division, loop)
             : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
       return createCapacityRefusal(infeasible, regionIndexes, profile.getSpan());
@@ -245,7 +292,10 @@ final class InstructionDecision {
     if (!hasSpanRule) {
       return instruction;
     }
-    List<EnergyDeficit> atRisk = request.isCease() ? List.of() : findBookingsAtRisk(instruction);
+    List<EnergyDeficit> atRisk =
+        division != null
+            ? division.getDeficits()
+            : request.isCease() ? List.of() : findBookingsAtRisk(instruction);
     if (isBooking && !atRisk.isEmpty()) {
       return createDeficitRefusal(atRisk.getFirst());
     }
@@ -309,8 +359,7 @@ final class InstructionDecision {
   private List<EnergyDeficit> findBookingsAtRisk(Instruction instruction) {
     Map<Integer, List<Level>> newLevels = new TreeMap<>();
     Span span = instruction.getSpan();
-    if (span.startMillis() <= timeMillis
-        && DeferredRisks.isDeferred(schedule, instruction.getRegionIndexes(), timeMillis)) {
+    if (DeferredRisks.isDeferred(schedule, instruction.getRegionIndexes(), timeMillis)) {
       return List.of();
     }
     for (RegionSplit split : instruction.regions()) {

@@ -16,6 +16,8 @@ import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.dispatch.schedule.PassedRequests;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
+import com.rubicell.dispatch.split.BookingDivision;
+import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.Splitter;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
@@ -120,6 +122,33 @@ public final class InstructionProcessor {
   }
 
   /**
+   * Divides a costly booking in the background, and then runs {@code completion}. Returns the cost
+   * of its snapshot, or nothing if the submission can be decided now.
+   */
+  Optional<Cost> startDivision(QueuedSubmission item, long timeMillis, Runnable completion) {
+    Submit submission = item.getSubmission();
+    if (!item.isBooking(timeMillis) || hasEntry(item.getId())) {
+      return Optional.empty();
+    }
+    var decision =
+        new InstructionDecision(
+            context, submission, submission.instruction().computeDigest(), timeMillis);
+    Optional<BookingDivision> snapshot = decision.captureCostlyBooking(item.getDivision());
+    if (snapshot.isEmpty()) {
+      return Optional.empty();
+    }
+    var cost = new Cost(0, decision.countProjectionSteps());
+    ParallelLoop loop = context.splitter().getParallelLoop();
+    log.computeInBackground(
+        () -> snapshot.get().divideProfile(loop),
+        division -> {
+          item.setDivision(division);
+          completion.run();
+        });
+    return Optional.of(cost);
+  }
+
+  /**
    * Decides a submission unless its id is decided, and answers it. {@code passedIds} are the
    * undecided requests that precede a stop, and must not run after it.
    */
@@ -142,7 +171,7 @@ public final class InstructionProcessor {
         return Cost.ZERO;
       }
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
-      DispatchEntry entry = decision.createEntry();
+      DispatchEntry entry = decision.createEntry(item.getDivision());
       index = appendDecision(submission, passedIds, entry, timeMillis);
       isDecidedByPredecessorId.replace(instructionId, true);
       long setpointCount =

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The journal as one leadership sees it. Nothing that it schedules runs after that leadership ends.
@@ -161,6 +163,15 @@ public final class LeaderLog {
 
   public Cancellable schedule(long delayNanos, Runnable task) {
     return environment.schedule(delayNanos, () -> runWhileLeading(task));
+  }
+
+  /** See {@link Environment#executeInBackground}. {@code resultHandler} runs on the node thread. */
+  public <T> void computeInBackground(Supplier<T> task, Consumer<T> resultHandler) {
+    environment.executeInBackground(
+        () -> {
+          T result = task.get();
+          environment.execute(() -> runWhileLeading(() -> resultHandler.accept(result)));
+        });
   }
 
   void handleApplied(long index) {

@@ -2,6 +2,9 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.split.BookingDivision;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -12,6 +15,7 @@ final class QueuedSubmission {
   private final Consumer<DispatchReply> responder;
   private final long arrivalNanos;
   private boolean isProcessed;
+  private Optional<BookingDivision> division = Optional.empty();
 
   /** If {@code precondition} is false, it has answered the submission. */
   QueuedSubmission(
@@ -39,6 +43,21 @@ final class QueuedSubmission {
 
   long getIssuedAtMillis() {
     return submission.instruction().issuedAtMillis();
+  }
+
+  boolean isBooking(long timeMillis) {
+    return submission.instruction() instanceof InstructionRequest request
+        && !request.isCease()
+        && request.startAtMillis().orElse(0L) > timeMillis;
+  }
+
+  /** Returns the result of the last division in the background. */
+  Optional<BookingDivision> getDivision() {
+    return division;
+  }
+
+  void setDivision(BookingDivision newDivision) {
+    division = Optional.of(newDivision);
   }
 
   boolean checkPrecondition() {

@@ -1,10 +1,13 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.CancellationRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -28,6 +31,40 @@ final class ReadySubmissions {
 
   QueuedSubmission getFirst() {
     return items.getFirst();
+  }
+
+  /**
+   * Returns the first item that is not a booking, and that neither follows an earlier one nor
+   * shares a region with it.
+   */
+  Optional<QueuedSubmission> findIndependentItem(long timeMillis) {
+    if (items.stream().allMatch(item -> item.isBooking(timeMillis))) {
+      return Optional.empty();
+    }
+    Set<String> earlierIds = new LinkedHashSet<>();
+    Set<String> earlierRegionIds = new LinkedHashSet<>();
+    for (QueuedSubmission item : items) {
+      boolean isIndependent =
+          !item.isBooking(timeMillis)
+              && item.getSubmission().collectPredecessorIds().stream()
+                  .noneMatch(earlierIds::contains);
+      switch (item.getSubmission().instruction()) {
+        case CancellationRequest request ->
+            isIndependent &= !earlierIds.contains(request.targetId());
+        case InstructionRequest request when request.regionIds().isEmpty() -> {
+          return Optional.of(item).filter(_ -> earlierIds.isEmpty() && !item.isBooking(timeMillis));
+        }
+        case InstructionRequest request -> {
+          isIndependent &= request.regionIds().stream().noneMatch(earlierRegionIds::contains);
+          earlierRegionIds.addAll(request.regionIds());
+        }
+      }
+      if (isIndependent) {
+        return Optional.of(item);
+      }
+      earlierIds.add(item.getId());
+    }
+    return Optional.empty();
   }
 
   int getCount() {

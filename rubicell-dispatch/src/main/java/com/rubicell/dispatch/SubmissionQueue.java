@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides submissions in time slices, in order of arrival. The exceptions are in {@link
- * HeldSubmissions}, {@link FairSubmissionOrder} and {@link StopExpediter}.
+ * HeldSubmissions}, {@link FairSubmissionOrder} and {@link StopExpediter}. Independent ones also
+ * pass a booking while it is divided in the background.
  */
 final class SubmissionQueue {
   /** Every answer waits for the committed entries that are not applied, and cannot pass them. */
@@ -43,6 +44,7 @@ final class SubmissionQueue {
   private @Nullable Runnable batchCompletion;
   private boolean isTimeSliceScheduled;
   private boolean isBatchOpen;
+  private boolean isDividing;
 
   SubmissionQueue(LeaderLog log, InstructionProcessor processor, FleetChangeStarter fleetChanges) {
     this.fleetChanges = fleetChanges;
@@ -165,13 +167,21 @@ final class SubmissionQueue {
         && !timeSlice.isExhausted()
         && log.canUseReserve()) {
       long timeMillis = log.getTimeMillis();
-      if (fleetChanges.delaysSubmission(ready.getFirst().getSubmission(), timeMillis)) {
+      QueuedSubmission item =
+          isDividing ? ready.findIndependentItem(timeMillis).orElse(null) : ready.getFirst();
+      if (item == null) {
+        return;
+      }
+      if (fleetChanges.delaysSubmission(item.getSubmission(), timeMillis)) {
         fleetChanges.startDueChanges();
         isTimeSliceScheduled = true;
         log.schedule(RETRY_DELAY_NANOS, timeSliceStarter);
         return;
       }
-      timeSlice.addCost(processItem(ready.getFirst(), Optional.empty(), timeMillis));
+      Optional<Cost> snapshotCost = processor.startDivision(item, timeMillis, this::finishDivision);
+      isDividing |= snapshotCost.isPresent();
+      timeSlice.addCost(
+          snapshotCost.orElseGet(() -> processItem(item, Optional.empty(), timeMillis)));
     }
     if (!ready.isEmpty() || timeSlice.isExhausted()) {
       isTimeSliceScheduled = true;
@@ -181,6 +191,11 @@ final class SubmissionQueue {
       batchCompletion.run();
       batchCompletion = null;
     }
+  }
+
+  private void finishDivision() {
+    isDividing = false;
+    processItems();
   }
 
   private void scheduleTimeSlice() {

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedEnvironment implements Environment {
   private static final long MILLION = 1_000_000;
   private static final long MAX_WORKER_LAG_NANOS = 5_000_000;
+  private static final long MAX_BACKGROUND_LAG_NANOS = 1_000_000;
 
   private final Simulation simulation;
   private final NodeId nodeId;
@@ -37,6 +38,7 @@ public final class SimulatedEnvironment implements Environment {
   private long monotonicBaseNanos;
   private long driftStartNanos;
   private long workerStartNanos;
+  private long backgroundDelayNanos;
   private long workerIdleNanos;
   private LongSupplier computationClock = () -> 0;
 
@@ -203,6 +205,22 @@ public final class SimulatedEnvironment implements Environment {
     workerStartNanos = Math.max(workerStartNanos, nowNanos + lagNanos);
     simulation.schedule(
         workerStartNanos - nowNanos, () -> handleInput(() -> runWorkerTask(task), deferredTasks));
+  }
+
+  /** Makes each later background task take that much longer. */
+  public void setBackgroundDelayNanos(long delayNanos) {
+    backgroundDelayNanos = delayNanos;
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    schedule(
+        backgroundDelayNanos + random.nextLong(MAX_BACKGROUND_LAG_NANOS),
+        () -> {
+          long startNanos = computationClock.getAsLong();
+          task.run();
+          taskOriginNanos += computationClock.getAsLong() - startNanos;
+        });
   }
 
   /** Only its results show when the task ran, so it runs now, and they wait for earlier tasks. */

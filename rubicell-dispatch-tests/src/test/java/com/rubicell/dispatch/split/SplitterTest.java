@@ -174,7 +174,11 @@ class SplitterTest {
         var profile = new Profile(60_000, offsetsMillis, watts);
         Splitter.Result result =
             isBooking
-                ? planner.splitBooking(regionIndexes, profile, ParallelLoop.SEQUENTIAL)
+                ? planner.splitBooking(
+                    planner
+                        .captureBooking(regionIndexes, profile)
+                        .divideProfile(ParallelLoop.SEQUENTIAL),
+                    ParallelLoop.SEQUENTIAL)
                 : splitter.splitInstruction(regionIndexes, profile);
         if (result instanceof Splitter.Feasible(List<RegionSplit> splits)) {
           long[] totalWatts = new long[watts.length];

@@ -28,13 +28,13 @@ final class AugmentingPaths {
   /** Gives a flow up to {@code joules} more, or makes room for that. Returns whether it could. */
   boolean augmentFlow(int index, long joules) {
     Direction direction = table.getDirection(index);
-    boolean[][] isVisited = new boolean[flowCount + 1][rowCount];
-    IntArrayList path = findPath(direction, index, flowCount, isVisited);
+    long[][] visitedRows = new long[flowCount + 1][table.getWordCount()];
+    IntArrayList path = findPath(direction, index, flowCount, visitedRows);
     if (!path.isEmpty()) {
       return applyPath(direction, path, listCapacities(direction, path), joules);
     }
     for (int importIndex = 1; importIndex < flowCount; importIndex++) {
-      BitSet fullRows = listFullRows(direction, importIndex, isVisited);
+      BitSet fullRows = listFullRows(direction, importIndex, visitedRows);
       if (!fullRows.isEmpty()
           && moveLosses(importIndex, fullRows, 10 * joules + MIN_CYCLE_JOULES)) {
         return true;
@@ -44,19 +44,16 @@ final class AugmentingPaths {
   }
 
   /** Returns the rows whose room stopped a search in the consecutive imports from {@code first}. */
-  private BitSet listFullRows(Direction direction, int first, boolean[][] isVisited) {
-    var rows = new BitSet();
+  private BitSet listFullRows(Direction direction, int first, long[][] visitedRows) {
+    long[] words = new long[table.getWordCount()];
     for (int i = first; i < flowCount && table.getDirection(i) == Direction.IMPORT; i++) {
-      boolean[] near = isVisited[direction == Direction.IMPORT ? i : i + 1];
-      boolean[] far = isVisited[direction == Direction.IMPORT ? i + 1 : i];
-      for (int row = 0; row < rowCount; row++) {
-        if (near[row] && !far[row]) {
-          rows.set(row);
-        }
+      long[] near = visitedRows[direction == Direction.IMPORT ? i : i + 1];
+      long[] far = visitedRows[direction == Direction.IMPORT ? i + 1 : i];
+      for (int word = 0; word < words.length; word++) {
+        words[word] |= near[word] & ~far[word];
       }
-      table.addSteps(rowCount / 4);
     }
-    return rows;
+    return BitSet.valueOf(words);
   }
 
   /**
@@ -93,10 +90,10 @@ final class AugmentingPaths {
   /** No other edge of the cycle may take back what {@code fullRows} keep after the export. */
   private boolean applyCycle(
       int importIndex, int earlier, int exportIndex, BitSet fullRows, long joules) {
-    boolean[][] isVisited = new boolean[flowCount + 1][rowCount];
-    fullRows.stream()
-        .forEach(row -> isVisited[exportIndex][row] = isVisited[exportIndex + 1][row] = true);
-    IntArrayList path = findPath(Direction.EXPORT, earlier, importIndex, isVisited);
+    long[][] visitedRows = new long[flowCount + 1][table.getWordCount()];
+    visitedRows[exportIndex] = Arrays.copyOf(fullRows.toLongArray(), table.getWordCount());
+    visitedRows[exportIndex + 1] = visitedRows[exportIndex].clone();
+    IntArrayList path = findPath(Direction.EXPORT, earlier, importIndex, visitedRows);
     if (path.isEmpty()) {
       return false;
     }
@@ -116,35 +113,33 @@ final class AugmentingPaths {
   /**
    * Returns a shortest path, or an empty list.
    *
-   * @param isVisited by flow and row, what the search skips. It adds what it reaches
+   * @param visitedRows by flow, as bits, the rows that the search skips. It adds what it reaches
    */
-  private IntArrayList findPath(Direction direction, int first, int last, boolean[][] isVisited) {
+  private IntArrayList findPath(Direction direction, int first, int last, long[][] visitedRows) {
     int[] parents = new int[flowCount + 1];
     Arrays.fill(parents, UNREACHED);
     parents[first] = first;
     var queue = IntArrayList.of(first);
-    long stepCount = (long) flowCount * rowCount / 8;
+    long stepCount = flowCount;
     for (int head = 0; head < queue.size() && parents[last] == UNREACHED; head++) {
       int from = queue.getInt(head);
-      for (int row = 0; row < rowCount && parents[last] == UNREACHED; row++, stepCount++) {
-        if (isVisited[from][row] || table.getMaxChangeJoules(direction, from, row) == 0) {
-          continue;
-        }
-        isVisited[from][row] = true;
+      for (int word = 0; word < table.getWordCount(); word++) {
+        long startRows = getMovableRows(direction, from, word) & ~visitedRows[from][word];
+        visitedRows[from][word] |= startRows;
         for (int step = 1; step >= -1; step -= 2) {
           Direction slackDirection = step > 0 ? direction : direction.getOpposite();
-          for (int to = from + step;
-              to >= 0
-                  && to <= flowCount
-                  && !isVisited[to][row]
-                  && table.getSlackJoules(slackDirection, Math.min(to, to - step), row) > 0;
-              to += step, stepCount++) {
-            isVisited[to][row] = true;
+          long rows = startRows;
+          for (int to = from + step; rows != 0 && to >= 0 && to <= flowCount; to += step) {
+            rows &=
+                ~visitedRows[to][word]
+                    & table.getRowsWithSlack(slackDirection, Math.min(to, to - step))[word];
+            visitedRows[to][word] |= rows;
             if (parents[to] == UNREACHED
-                && table.getMaxChangeJoules(direction.getOpposite(), to, row) > 0) {
+                && (rows & getMovableRows(direction.getOpposite(), to, word)) != 0) {
               parents[to] = from;
               queue.add(to);
             }
+            stepCount++;
           }
         }
       }
@@ -160,30 +155,44 @@ final class AugmentingPaths {
     return path;
   }
 
+  /** Every row can move in what is left at the end. */
+  private long getMovableRows(Direction direction, int index, int word) {
+    return index == flowCount ? -1 : table.getMovableRows(direction, index)[word];
+  }
+
   /** Returns, by edge and row, the stored joules that can move. */
   private long[][] listCapacities(Direction direction, IntArrayList path) {
     long[][] capacities = new long[path.size() - 1][rowCount];
     for (int edge = 0; edge < capacities.length; edge++) {
       int from = path.getInt(edge);
       int to = path.getInt(edge + 1);
-      long[] joules = capacities[edge];
-      Arrays.setAll(
-          joules,
-          row ->
-              Math.min(
-                  table.getMaxChangeJoules(direction, from, row),
-                  table.getMaxChangeJoules(direction.getOpposite(), to, row)));
       Direction slackDirection = to > from ? direction : direction.getOpposite();
+      long[] words = new long[table.getWordCount()];
+      for (int word = 0; word < words.length; word++) {
+        words[word] =
+            getMovableRows(direction, from, word)
+                & getMovableRows(direction.getOpposite(), to, word);
+        for (int index = Math.min(from, to); index < Math.max(from, to); index++) {
+          words[word] &= table.getRowsWithSlack(slackDirection, index)[word];
+        }
+      }
+      int[] rows = listRows(BitSet.valueOf(words));
+      long[] joules = capacities[edge];
+      for (int row : rows) {
+        joules[row] =
+            Math.min(
+                table.getMaxChangeJoules(direction, from, row),
+                table.getMaxChangeJoules(direction.getOpposite(), to, row));
+      }
       // The losses of an import take room until the next export.
       boolean isImporting = slackDirection == Direction.IMPORT;
       for (int index = Math.min(from, to); index < Math.max(from, to); index++) {
         isImporting &= table.getDirection(index) == Direction.IMPORT;
-        for (int row = 0; row < rowCount; row++) {
+        for (int row : rows) {
           long slack = table.getSlackJoules(slackDirection, index, row);
-          joules[row] =
-              Math.clamp(isImporting ? UsableEnergy.deductLoss(slack) : slack, 0, joules[row]);
+          joules[row] = Math.min(isImporting ? UsableEnergy.deductLoss(slack) : slack, joules[row]);
         }
-        table.addSteps(rowCount);
+        table.addSteps(rows.length / 4);
       }
     }
     return capacities;
@@ -209,10 +218,24 @@ final class AugmentingPaths {
         }
       }
     }
-    for (int row : changedRows.stream().toArray()) {
-      path.forEach(index -> table.removeSurplus(index, row));
-      table.replayRow(row);
+    int[] rows = listRows(changedRows);
+    int firstIndex = flowCount;
+    for (int i = 0; i < path.size(); i++) {
+      firstIndex = Math.min(firstIndex, path.getInt(i));
+      for (int row : rows) {
+        table.removeSurplus(path.getInt(i), row);
+      }
     }
+    table.replayRows(rows, firstIndex);
     return storedJoules > 0;
+  }
+
+  private static int[] listRows(BitSet bits) {
+    int[] rows = new int[bits.cardinality()];
+    for (int i = 0, row = -1; i < rows.length; i++) {
+      row = bits.nextSetBit(row + 1);
+      rows[i] = row;
+    }
+    return rows;
   }
 }

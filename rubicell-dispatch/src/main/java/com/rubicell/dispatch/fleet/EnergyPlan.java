@@ -8,10 +8,11 @@ import java.util.List;
  * it then lacks comes from exchanges of earlier shares. See journal/booked-energy.md.
  */
 public final class EnergyPlan {
-  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final int NO_FLOW = -1;
 
   /** Bounds an attempt in which paths pass a rounding error from one flow to another. */
-  private static final int MAX_PATH_COUNT = 200;
+  private static final int MAX_PATH_COUNT = 600;
 
   private final ShareTable table;
   private final long maxStepCount;
@@ -19,10 +20,27 @@ public final class EnergyPlan {
   private long divisionStepCount;
   private boolean hasExchange;
 
+  /** Divides all flows, at any cost. */
+  public static EnergyPlan create(UsableEnergy initialEnergy, List<Flow> flows) {
+    return new EnergyPlan(initialEnergy, flows, NO_FLOW, Long.MAX_VALUE);
+  }
+
   /**
    * After {@code maxStepCount} steps of about 7 ns for exchanges, it divides by time to go alone.
    */
-  public EnergyPlan(UsableEnergy initialEnergy, List<Flow> flows, long maxStepCount) {
+  public static EnergyPlan createBounded(
+      UsableEnergy initialEnergy, List<Flow> flows, long maxStepCount) {
+    return new EnergyPlan(initialEnergy, flows, NO_FLOW, maxStepCount);
+  }
+
+  /** Gives the flow {@code deferredIndex} only what all the others leave. */
+  public static EnergyPlan createWithDeferredFlow(
+      UsableEnergy initialEnergy, List<Flow> flows, int deferredIndex) {
+    return new EnergyPlan(initialEnergy, flows, deferredIndex, Long.MAX_VALUE);
+  }
+
+  private EnergyPlan(
+      UsableEnergy initialEnergy, List<Flow> flows, int deferredIndex, long maxStepCount) {
     this.maxStepCount = maxStepCount;
     table = new ShareTable(initialEnergy, flows);
     unreservedJoules = new long[flows.size()];
@@ -30,15 +48,24 @@ public final class EnergyPlan {
     for (int index = 0; index < flows.size(); index++) {
       Flow flow = flows.get(index);
       reverses |= flow.isBaseline() || flow.direction() != flows.getFirst().direction();
-      table.addNextFlow();
+      table.addNextFlow(index == deferredIndex);
       divisionStepCount += 60 + 3L * table.getRowCount();
-      if (reverses && canImprove(index, flow.excessJoules())) {
+      if (reverses && index != deferredIndex && canImprove(index, flow.excessJoules())) {
         reduceShortage(index, flow.excessJoules());
       }
       if (flow.kind() == Flow.Kind.SCHEDULED_LEVEL && flow.excessJoules() > 0) {
         unreservedJoules[index] = table.reserveExcess();
       }
     }
+    if (deferredIndex != NO_FLOW) {
+      reduceShortage(deferredIndex, 0);
+    }
+  }
+
+  /** Returns whether exchanges can improve on the division by time to go. */
+  public static boolean reverses(List<Flow> flows) {
+    return flows.stream()
+        .anyMatch(flow -> flow.isBaseline() || flow.direction() != flows.getFirst().direction());
   }
 
   /** Returns the energy that a flow will not move. */
@@ -60,10 +87,6 @@ public final class EnergyPlan {
     return hasExchange;
   }
 
-  public long getExchangeStepCount() {
-    return table.getStepCount();
-  }
-
   public long getStepCount() {
     return divisionStepCount + table.getStepCount();
   }
@@ -74,49 +97,54 @@ public final class EnergyPlan {
 
   /**
    * An import needs room for its losses too, which a path accounts for only where it begins in that
-   * import. So a path can leave an earlier flow short, and further paths repair that. If none does,
+   * import. So a path can leave another flow short, and further paths repair that. If none does,
    * the next attempt bisects the gain.
    */
-  private void reduceShortage(int last, long excessJoules) {
+  private void reduceShortage(int targetIndex, long excessJoules) {
     table.replayRows();
     long targetJoules = excessJoules;
     for (int attempt = 0;
-        attempt < MAX_ATTEMPT_COUNT && canImprove(last, targetJoules);
+        attempt < MAX_ATTEMPT_COUNT && canImprove(targetIndex, targetJoules);
         attempt++) {
       ShareTable.Checkpoint checkpoint = table.createCheckpoint();
-      long oldMissingJoules = table.getMissingJoules(last);
+      long oldMissingJoules = table.getMissingJoules(targetIndex);
       long[] allowedJoules = checkpoint.missingJoules().clone();
-      allowedJoules[last] = targetJoules;
-      int shortIndex = augmentFlows(allowedJoules);
-      long gainJoules = oldMissingJoules - table.getMissingJoules(last);
-      if (shortIndex < last || gainJoules < 0) {
+      allowedJoules[targetIndex] = targetJoules;
+      int shortIndex = augmentFlows(allowedJoules, targetIndex);
+      long gainJoules = oldMissingJoules - table.getMissingJoules(targetIndex);
+      if ((shortIndex != targetIndex && shortIndex != NO_FLOW) || gainJoules < 0) {
         table.restoreCheckpoint(checkpoint);
       } else {
         hasExchange |= gainJoules > 0;
-        if (shortIndex == last) {
+        if (shortIndex == targetIndex) {
           return;
         }
       }
-      targetJoules = Math.max(excessJoules, table.getMissingJoules(last) - gainJoules / 2);
+      targetJoules = Math.max(excessJoules, table.getMissingJoules(targetIndex) - gainJoules / 2);
     }
   }
 
-  /** Returns the index of the first flow that still lacks more than is allowed, or the count. */
-  private int augmentFlows(long[] allowedJoules) {
+  /** Returns the index of a flow that still lacks more than is allowed, or {@link #NO_FLOW}. */
+  private int augmentFlows(long[] allowedJoules, int targetIndex) {
     var paths = new AugmentingPaths(table);
-    int index = 0;
-    for (int pathCount = 0; index < allowedJoules.length; ) {
-      long joules = table.getMissingJoules(index) - allowedJoules[index];
-      if (joules <= 0) {
-        index++;
-      } else if (pathCount++ < MAX_PATH_COUNT
-          && table.getStepCount() < maxStepCount
-          && paths.augmentFlow(index, joules)) {
-        index = 0;
-      } else {
-        break;
+    for (int pathCount = 0; ; pathCount++) {
+      int index = findShortFlow(allowedJoules, targetIndex);
+      if (index == NO_FLOW
+          || pathCount == MAX_PATH_COUNT
+          || table.getStepCount() >= maxStepCount
+          || !paths.augmentFlow(index, table.getMissingJoules(index) - allowedJoules[index])) {
+        return index;
       }
     }
-    return index;
+  }
+
+  /** The flow {@code targetIndex} comes last. */
+  private int findShortFlow(long[] allowedJoules, int targetIndex) {
+    for (int index = 0; index < allowedJoules.length; index++) {
+      if (index != targetIndex && table.getMissingJoules(index) > allowedJoules[index]) {
+        return index;
+      }
+    }
+    return table.getMissingJoules(targetIndex) > allowedJoules[targetIndex] ? targetIndex : NO_FLOW;
   }
 }

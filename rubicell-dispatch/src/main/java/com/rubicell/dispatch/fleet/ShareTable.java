@@ -2,6 +2,7 @@ package com.rubicell.dispatch.fleet;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Each row's share of the flows of an {@link EnergyPlan} so far, and how far it can change. Changes
@@ -20,8 +21,18 @@ final class ShareTable {
   private final long[][] maxShares;
   private final long[][] reservedJoules;
 
-  /** By direction, flow and row: the usable energy after that flow. */
+  /** What the power limits allow. For a baseline, it is what the homes take if the row has it. */
+  private final long[][] limitJoules;
+
+  /** By {@link UsableEnergy#saveRow column}, flow and row: the state after that flow. */
   private final long[][][] slackJoules;
+
+  // By direction and flow, a bit for each row.
+  private final long[][][] movableRows;
+  private final long[][][] rowsWithSlack;
+
+  /** The flows before this index have bounds. */
+  private int replayedCount;
 
   private int flowCount;
   private long stepCount;
@@ -36,7 +47,10 @@ final class ShareTable {
     shares = new long[flows.size()][];
     maxShares = new long[flows.size()][];
     reservedJoules = new long[flows.size()][];
-    slackJoules = new long[2][flows.size()][];
+    limitJoules = new long[flows.size()][];
+    slackJoules = new long[UsableEnergy.STATE_COLUMN_COUNT][flows.size()][];
+    movableRows = new long[2][flows.size()][];
+    rowsWithSlack = new long[2][flows.size()][];
   }
 
   int getFlowCount() {
@@ -67,16 +81,18 @@ final class ShareTable {
     stepCount += count;
   }
 
-  /** Divides the next flow by time to go. */
-  void addNextFlow() {
+  /** Divides the next flow by time to go or, if it is {@code deferred}, gives it nothing. */
+  void addNextFlow(boolean deferred) {
     Flow flow = flows.get(flowCount);
+    limitJoules[flowCount] = energy.listLimitJoules(flow);
     if (flow.isBaseline()) {
       shares[flowCount] = new long[getRowCount()];
       for (int row = 0; row < getRowCount(); row++) {
-        energy.followBaseline(flow, row);
+        energy.followBaseline(flow, row, limitJoules[flowCount][row]);
       }
     } else {
-      shares[flowCount] = energy.moveEnergy(flow);
+      shares[flowCount] =
+          energy.moveEnergy(flow, deferred ? 0 : flow.joules(), limitJoules[flowCount]);
       missingJoules[flowCount] = flow.joules() - Proportions.sumValues(shares[flowCount]);
     }
     reservedJoules[flowCount++] = NO_JOULES;
@@ -86,6 +102,7 @@ final class ShareTable {
   long reserveExcess() {
     Flow flow = flows.get(flowCount - 1);
     reservedJoules[flowCount - 1] = energy.reserveExcess(flow);
+    replayedCount = Math.min(replayedCount, flowCount - 1);
     return flow.excessJoules() - Proportions.sumValues(reservedJoules[flowCount - 1]);
   }
 
@@ -98,7 +115,18 @@ final class ShareTable {
   void restoreCheckpoint(Checkpoint checkpoint) {
     System.arraycopy(checkpoint.shares(), 0, shares, 0, flowCount);
     System.arraycopy(checkpoint.missingJoules(), 0, missingJoules, 0, flowCount);
+    replayedCount = 0;
     replayRows();
+  }
+
+  /** Returns the rows that can move towards {@code direction} during a flow, as bits. */
+  long[] getMovableRows(Direction direction, int index) {
+    return movableRows[direction.ordinal()][index];
+  }
+
+  /** Returns the rows that can still move in {@code direction} after a flow, as bits. */
+  long[] getRowsWithSlack(Direction direction, int index) {
+    return rowsWithSlack[direction.ordinal()][index];
   }
 
   /** Returns what a row can still move in {@code direction} after a flow. It may be negative. */
@@ -151,35 +179,71 @@ final class ShareTable {
   void replayRows() {
     for (int index = flowCount - 1; index >= 0 && maxShares[index] == null; index--) {
       maxShares[index] = new long[getRowCount()];
-      slackJoules[0][index] = new long[getRowCount()];
-      slackJoules[1][index] = new long[getRowCount()];
+      for (long[][] column : slackJoules) {
+        column[index] = new long[getRowCount()];
+      }
+      for (int direction = 0; direction < 2; direction++) {
+        movableRows[direction][index] = new long[getWordCount()];
+        rowsWithSlack[direction][index] = new long[getWordCount()];
+      }
     }
-    for (int row = 0; row < getRowCount(); row++) {
-      replayRow(row);
+    replayRows(IntStream.range(0, getRowCount()).toArray(), replayedCount);
+    replayedCount = flowCount;
+  }
+
+  int getWordCount() {
+    return Math.ceilDiv(getRowCount(), Long.SIZE);
+  }
+
+  /** Steps rows through their shares from a flow on, and reduces those that they cannot move. */
+  void replayRows(int[] rows, int firstIndex) {
+    for (int row : rows) {
+      if (firstIndex == 0) {
+        energy.copyRow(row, initialEnergy);
+      } else {
+        energy.restoreRow(row, slackJoules, firstIndex - 1);
+      }
+    }
+    for (int index = firstIndex; index < flowCount; index++) {
+      replayFlow(rows, index);
+    }
+    stepCount += (long) rows.length * (flowCount - firstIndex);
+  }
+
+  private void replayFlow(int[] rows, int index) {
+    Flow flow = flows.get(index);
+    Direction direction = flow.direction();
+    long[] flowShares = shares[index];
+    long[] limits = limitJoules[index];
+    long[] increasableRows = getMovableRows(direction, index);
+    long[] decreasableRows = getMovableRows(direction.getOpposite(), index);
+    long[] exportingRows = getRowsWithSlack(Direction.EXPORT, index);
+    long[] importingRows = getRowsWithSlack(Direction.IMPORT, index);
+    boolean isBaseline = flow.isBaseline();
+    for (int row : rows) {
+      if (isBaseline) {
+        energy.followBaseline(flow, row, limits[row]);
+      } else {
+        long usableJoules = energy.getJoules(direction, row);
+        long share = Math.max(0, Math.min(usableJoules, flowShares[row]));
+        long maxShare = usableJoules < 0 ? 0 : limits[row];
+        missingJoules[index] += flowShares[row] - share;
+        flowShares[row] = share;
+        maxShares[index][row] = maxShare;
+        energy.moveShare(direction, row, share);
+        markIfPositive(increasableRows, row, maxShare - share);
+        markIfPositive(decreasableRows, row, share);
+      }
+      if (reservedJoules[index].length > 0) {
+        energy.deductJoules(direction, row, reservedJoules[index][row]);
+      }
+      energy.saveRow(row, slackJoules, index);
+      markIfPositive(exportingRows, row, energy.getJoules(Direction.EXPORT, row));
+      markIfPositive(importingRows, row, energy.getJoules(Direction.IMPORT, row));
     }
   }
 
-  /** Steps a row through its shares, and reduces those that it cannot move. */
-  void replayRow(int row) {
-    energy.copyRow(row, initialEnergy);
-    for (int index = 0; index < flowCount; index++) {
-      Flow flow = flows.get(index);
-      if (flow.isBaseline()) {
-        energy.followBaseline(flow, row);
-      } else {
-        long usableJoules = energy.getJoules(flow.direction(), row);
-        long share = Math.clamp(usableJoules, 0, shares[index][row]);
-        missingJoules[index] += shares[index][row] - share;
-        shares[index][row] = share;
-        maxShares[index][row] = usableJoules < 0 ? 0 : energy.computeMaxJoules(flow, row);
-        energy.moveShare(flow.direction(), row, share);
-      }
-      if (reservedJoules[index].length > 0) {
-        energy.deductJoules(flow.direction(), row, reservedJoules[index][row]);
-      }
-      slackJoules[0][index][row] = energy.getJoules(Direction.EXPORT, row);
-      slackJoules[1][index][row] = energy.getJoules(Direction.IMPORT, row);
-    }
-    stepCount += 3L * flowCount;
+  private static void markIfPositive(long[] words, int row, long joules) {
+    words[row >> 6] = (words[row >> 6] & ~(1L << row)) | ((-joules >>> 63) << row);
   }
 }

@@ -11,6 +11,9 @@ public final class UsableEnergy {
   /** The share of imported energy that cannot be exported again: 90% round-trip efficiency. */
   private static final long LOSS_PERCENT = 10;
 
+  /** A row's state is its energy in each direction, and its losses. */
+  static final int STATE_COLUMN_COUNT = 3;
+
   private static final int LAST_LEVEL = RegionAvailability.CHARGE_LEVEL_COUNT - 1;
   private static final long JOULES_PER_WATT_HOUR = 3600;
 
@@ -130,14 +133,30 @@ public final class UsableEnergy {
     lostJoules[row] = source.lostJoules[row];
   }
 
+  /** {@code states} is by column, index and row. The first columns are the directions. */
+  void saveRow(int row, long[][][] states, int index) {
+    states[0][index][row] = joules[0][row];
+    states[1][index][row] = joules[1][row];
+    states[2][index][row] = lostJoules[row];
+  }
+
+  void restoreRow(int row, long[][][] states, int index) {
+    joules[0][row] = states[0][index][row];
+    joules[1][row] = states[1][index][row];
+    lostJoules[row] = states[2][index][row];
+  }
+
   /** Changes what a row can move in one direction only. */
   public void deductJoules(Direction direction, int row, long deductedJoules) {
     joules[direction.ordinal()][row] -= deductedJoules;
   }
 
-  /** Moves as much of {@code flow} as fits, longest time to go first. Returns each row's share. */
-  long[] moveEnergy(Flow flow) {
-    long[] shares = divideEnergy(flow, flow.joules(), flow.durationMillis());
+  /**
+   * Moves as much of {@code requiredJoules} as fits, longest time to go first. Returns each row's
+   * share.
+   */
+  long[] moveEnergy(Flow flow, long requiredJoules, long[] limitJoules) {
+    long[] shares = divideEnergy(flow, requiredJoules, limitJoules);
     for (int row = 0; row < shares.length; row++) {
       moveShare(flow.direction(), row, shares[row]);
     }
@@ -145,17 +164,9 @@ public final class UsableEnergy {
   }
 
   /** A released battery also uses the last charge level, which no setpoint does. */
-  void followBaseline(Flow flow, int row) {
-    int index = flow.direction().ordinal();
-    if (row >= flow.rows().first() && row < flow.rows().end() && getLimitWatts(flow)[row] > 0) {
-      long share =
-          Math.clamp(
-              joules[index][row] + levelJoules[row],
-              0,
-              Proportions.scaleUp(
-                  flow.joules() - flow.excessJoules(),
-                  getLimitWatts(flow)[row],
-                  sumLimitWatts(flow.direction(), flow.rows())));
+  void followBaseline(Flow flow, int row, long limitJoules) {
+    if (limitJoules > 0) {
+      long share = Math.clamp(getJoules(flow.direction(), row) + levelJoules[row], 0, limitJoules);
       if (flow.kind() == Flow.Kind.IMPORTED_BASELINE) {
         moveShare(flow.direction(), row, share);
       } else {
@@ -182,30 +193,55 @@ public final class UsableEnergy {
    * end. The other direction gains nothing. Returns what each row keeps.
    */
   long[] reserveExcess(Flow flow) {
-    long[] shares = divideEnergy(flow, flow.excessJoules(), Integer.MAX_VALUE);
+    long[] shares =
+        divideEnergy(flow, flow.excessJoules(), listLimitJoules(flow, Integer.MAX_VALUE));
     for (int row = 0; row < shares.length; row++) {
       deductJoules(flow.direction(), row, shares[row]);
     }
     return shares;
   }
 
-  /** Returns what a row's power limit allows it to give to {@code flow}. */
-  long computeMaxJoules(Flow flow, int row) {
-    return row < flow.rows().first() || row >= flow.rows().end()
-        ? 0
-        : multiplyByMillis(getLimitWatts(flow)[row], flow.durationMillis());
+  /**
+   * Returns what each row's power limit allows it to give to {@code flow} or, for a baseline, its
+   * part pro rata to those limits.
+   */
+  long[] listLimitJoules(Flow flow) {
+    if (!flow.isBaseline()) {
+      return listLimitJoules(flow, flow.durationMillis());
+    }
+    long[] watts = getLimitWatts(flow);
+    long[] limits = new long[watts.length];
+    long totalWatts = sumLimitWatts(flow.direction(), flow.rows());
+    for (int i = flow.rows().first(); i < flow.rows().end() && totalWatts > 0; i++) {
+      limits[i] = Proportions.scaleUp(flow.joules() - flow.excessJoules(), watts[i], totalWatts);
+    }
+    return limits;
+  }
+
+  private long[] listLimitJoules(Flow flow, long millis) {
+    long[] watts = getLimitWatts(flow);
+    long[] limits = new long[watts.length];
+    long seconds = millis / 1000;
+    long remainderMillis = millis % 1000;
+    for (int i = flow.rows().first(); i < flow.rows().end(); i++) {
+      limits[i] = watts[i] * seconds;
+    }
+    for (int i = flow.rows().first(); i < flow.rows().end() && remainderMillis > 0; i++) {
+      limits[i] += (watts[i] * remainderMillis + 999) / 1000;
+    }
+    return limits;
   }
 
   /** Deducts from each row the most that any split of {@code flow} takes. */
   public void deductWorstCase(Flow flow) {
     long[] remaining = joules[flow.direction().ordinal()];
-    long[] shares = computeMaxShares(flow, flow.durationMillis());
+    long[] shares = computeMaxShares(flow, listLimitJoules(flow));
     Arrays.setAll(remaining, i -> remaining[i] - Math.min(shares[i], flow.joules()));
   }
 
-  private long[] divideEnergy(Flow flow, long requiredJoules, long millis) {
+  private long[] divideEnergy(Flow flow, long requiredJoules, long[] limitJoules) {
     int index = flow.direction().ordinal();
-    long[] shares = computeMaxShares(flow, millis);
+    long[] shares = computeMaxShares(flow, limitJoules);
     filling.reduceShares(shares, requiredJoules, joules[index], getLimitWatts(flow));
     return shares;
   }
@@ -214,16 +250,11 @@ public final class UsableEnergy {
     return limitWatts[flow.rows().getColumn(flow.direction())];
   }
 
-  private static long multiplyByMillis(long watts, long millis) {
-    return watts * (millis / 1000) + (watts * (millis % 1000) + 999) / 1000;
-  }
-
-  private long[] computeMaxShares(Flow flow, long millis) {
-    long[] watts = getLimitWatts(flow);
+  private long[] computeMaxShares(Flow flow, long[] limitJoules) {
     long[] usableJoules = joules[flow.direction().ordinal()];
-    long[] shares = new long[watts.length];
-    for (int i = flow.rows().first(); i < flow.rows().end(); i++) {
-      shares[i] = Math.max(0, Math.min(usableJoules[i], multiplyByMillis(watts[i], millis)));
+    long[] shares = new long[limitJoules.length];
+    for (int i = 0; i < shares.length; i++) {
+      shares[i] = Math.max(0, Math.min(usableJoules[i], limitJoules[i]));
     }
     return shares;
   }

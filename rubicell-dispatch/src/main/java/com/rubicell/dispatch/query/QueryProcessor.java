@@ -16,17 +16,20 @@ import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.SpanInForce;
 import com.rubicell.dispatch.restriction.RestrictionQueries;
 import com.rubicell.dispatch.restriction.SetpointLimits;
+import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.RegionConditions;
+import com.rubicell.dispatch.split.RegionOffer;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
@@ -38,6 +41,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -48,11 +53,11 @@ import java.util.stream.LongStream;
 public final class QueryProcessor {
   private static final long PAUSE_NANOS_PER_ROW = 20_000;
   private static final long PAUSE_NANOS_PER_BATTERY = 80;
-  private static final long PAUSE_NANOS_PER_PROJECTED_BATTERY = 400;
-  private static final long PAUSE_NANOS_PER_PROJECTION_STEP = 1_200;
 
-  /** A query for a booking's capacity goes on in a later task once it has taken about 2 ms. */
-  private static final long MAX_PROJECTION_STEPS_PER_TASK = 30_000;
+  /** Queries keep about one background thread busy, on average. */
+  private static final long PAUSE_NANOS_PER_PROJECTION_STEP = 60;
+
+  private static final int MAX_QUERY_THREAD_COUNT = 4;
 
   /** A page ends with the event that brings it to this many rows, or to {@link #MAX_PAGE_BYTES}. */
   private static final int MAX_PAGE_ROW_COUNT = 20_000;
@@ -70,14 +75,8 @@ public final class QueryProcessor {
 
   private final PacedQueue generalQueries = new PacedQueue();
 
-  /**
-   * The pause after a query for a booking's capacity can exceed a second, so others do not wait for
-   * it.
-   */
-  private final PacedQueue capacityQueries = new PacedQueue();
-
-  /** Those that the present query has used. */
-  private final List<BookingPlanner> planners = new ArrayList<>();
+  /** A query that projects every region can take a second, so others do not wait for it. */
+  private final PacedQueue projectionQueries = new PacedQueue();
 
   private record RegionCapacity(long exportWatts, long importWatts) {}
 
@@ -98,63 +97,22 @@ public final class QueryProcessor {
           log.getTimeMillis(),
           (query, responders) -> {
             isPausing = true;
-            return switch (query) {
-              case DispatchRequest.GetFleet fleetQuery when this == capacityQueries ->
-                  continueQuery(
-                      query,
-                      responders,
-                      new ArrayList<RegionCapacity>(),
-                      regionIndex -> computeCapacity(regionIndex, fleetQuery),
-                      capacities -> describeFleet(capacities::get));
-              case DispatchRequest.ListWarnings _ ->
-                  continueQuery(
-                      query,
-                      responders,
-                      new ArrayList<List<String>>(),
-                      QueryProcessor.this::listWarnings,
-                      lists ->
-                          new DispatchReply.Warnings(
-                              lists.stream().flatMap(List::stream).toList()));
-              default -> answerQuery(query, createReply(query), responders);
-            };
+            if (startProjection(
+                query, (reply, stepCount) -> answerQuery(reply, stepCount, responders))) {
+              return (query instanceof DispatchRequest.GetSchedule ? 1 : state.getRegionCount())
+                  * 50L
+                  * PAUSE_NANOS_PER_ROW;
+            }
+            return answerQuery(createReply(query), 0, responders);
           });
-    }
-
-    /** Adds the next regions to {@code results}. The pauses between its tasks are shorter. */
-    private <T> long continueQuery(
-        DispatchRequest.Query query,
-        List<Consumer<DispatchReply>> responders,
-        List<T> results,
-        IntFunction<T> regionProjector,
-        Function<List<T>, DispatchReply> replyFactory) {
-      long stepCount = 0;
-      while (results.size() < state.getRegionCount()) {
-        if (stepCount >= MAX_PROJECTION_STEPS_PER_TASK) {
-          planners.clear();
-          long pauseNanos = stepCount * PAUSE_NANOS_PER_PROJECTION_STEP;
-          log.schedule(
-              pauseNanos / 4,
-              () -> continueQuery(query, responders, results, regionProjector, replyFactory));
-          return pauseNanos;
-        }
-        int plannerCount = planners.size();
-        results.add(regionProjector.apply(results.size()));
-        stepCount +=
-            BookingPlanner.countProjectionSteps(planners.subList(plannerCount, planners.size()));
-      }
-      return answerQuery(query, replyFactory.apply(results), responders);
     }
 
     /** Returns the length of the pause that follows. */
     private long answerQuery(
-        DispatchRequest.Query query,
-        DispatchReply reply,
-        List<Consumer<DispatchReply>> responders) {
+        DispatchReply reply, long projectionStepCount, List<Consumer<DispatchReply>> responders) {
       awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
       long pauseNanos =
-          computePauseNanos(query, reply)
-              + BookingPlanner.countProjectionSteps(planners) * PAUSE_NANOS_PER_PROJECTION_STEP;
-      planners.clear();
+          computePauseNanos(reply) + projectionStepCount * PAUSE_NANOS_PER_PROJECTION_STEP;
       log.schedule(pauseNanos, this::answerNextQuery);
       return pauseNanos;
     }
@@ -184,14 +142,60 @@ public final class QueryProcessor {
       Consumer<DispatchReply> responder,
       Runnable discardHandler) {
     PacedQueue queue =
-        query instanceof DispatchRequest.GetFleet fleetQuery && fleetQuery.startMillis().isPresent()
-            ? capacityQueries
+        query instanceof DispatchRequest.ListWarnings
+                || (query instanceof DispatchRequest.GetFleet fleetQuery
+                    && fleetQuery.startMillis().isPresent())
+            ? projectionQueries
             : generalQueries;
     log.awaitCurrentState(
         () ->
             queue.addWaiter(
                 caller,
                 new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler)));
+  }
+
+  /** Returns false if the query needs no projection. */
+  private boolean startProjection(
+      DispatchRequest.Query query, ObjLongConsumer<DispatchReply> replyHandler) {
+    switch (query) {
+      case DispatchRequest.GetFleet fleetQuery when fleetQuery.startMillis().isPresent() ->
+          this.<RegionCapacity>startJob(
+              state.getRegionCount(),
+              (planner, regionIndex) -> captureCapacity(planner, regionIndex, fleetQuery),
+              // A region that was added meanwhile has no available battery yet.
+              capacities ->
+                  describeFleet(
+                      i -> i < capacities.size() ? capacities.get(i) : new RegionCapacity(0, 0)),
+              replyHandler);
+      case DispatchRequest.ListWarnings _ ->
+          startJob(
+              state.getRegionCount(),
+              RegionWarnings::captureBookings,
+              this::listWarnings,
+              replyHandler);
+      case DispatchRequest.GetSchedule(String regionId) ->
+          this.<DispatchReply>startJob(
+              1, (planner, _) -> captureSchedule(planner, regionId), List::getFirst, replyHandler);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private <T> void startJob(
+      int itemCount,
+      ProjectionJob.SnapshotSource<T> source,
+      Function<List<T>, DispatchReply> replyFactory,
+      ObjLongConsumer<DispatchReply> replyHandler) {
+    new ProjectionJob<>(
+            log,
+            () -> new BookingPlanner(state, state.getSchedule(), conditions, log.getTimeMillis()),
+            itemCount,
+            MAX_QUERY_THREAD_COUNT,
+            source,
+            (results, stepCount) -> replyHandler.accept(replyFactory.apply(results), stepCount))
+        .start();
   }
 
   /** A reply that says "accepted" is an acknowledgement, so it waits for the same barrier. */
@@ -218,14 +222,11 @@ public final class QueryProcessor {
     }
   }
 
-  private long computePauseNanos(DispatchRequest.Query query, DispatchReply reply) {
+  private long computePauseNanos(DispatchReply reply) {
     return 5 * PAUSE_NANOS_PER_ROW
         + switch (reply) {
           case DispatchReply.FleetStatus _ ->
-              state.getFleet().getBatteryCount()
-                  * (((DispatchRequest.GetFleet) query).startMillis().isPresent()
-                      ? PAUSE_NANOS_PER_PROJECTED_BATTERY
-                      : PAUSE_NANOS_PER_BATTERY);
+              state.getFleet().getBatteryCount() * PAUSE_NANOS_PER_BATTERY;
           case DispatchReply.Warnings _ ->
               (state.getFleet().getBatteryCount() + (long) state.getSchedule().countLevels())
                   * PAUSE_NANOS_PER_BATTERY;
@@ -283,7 +284,7 @@ public final class QueryProcessor {
                   : limitPage(events.listLatestEvents(limit).reversed()).reversed(),
               Optional.empty());
       case DispatchRequest.GetFleet fleetQuery -> describeFleet(fleetQuery);
-      case DispatchRequest.GetSchedule(String regionId) -> describeSchedule(regionId);
+
       case DispatchRequest.FindBatteries(List<String> batteryIds) ->
           new DispatchReply.Batteries(
               batteryIds.stream()
@@ -306,8 +307,8 @@ public final class QueryProcessor {
           state.getMeterCorrections().listCorrections(correctionId);
       case DispatchRequest.ListRestrictions restrictionQuery ->
           RestrictionQueries.listRestrictions(state, restrictionQuery, log.getTimeMillis());
-      case DispatchRequest.ListWarnings _ ->
-          throw new IllegalArgumentException("ListWarnings is answered region by region");
+      case DispatchRequest.ListWarnings _, DispatchRequest.GetSchedule _ ->
+          throw new IllegalArgumentException(query + " needs a projection");
       case DispatchRequest.ListRevocations(int offset) ->
           new DispatchReply.RevocationKeys(
               state.getRegistry().getRevocationKeys().stream()
@@ -384,9 +385,13 @@ public final class QueryProcessor {
             : 0);
   }
 
-  private List<String> listWarnings(int regionIndex) {
-    long timeMillis = log.getTimeMillis();
-    return RegionWarnings.listWarnings(state, createPlanner(timeMillis), regionIndex, timeMillis);
+  private DispatchReply listWarnings(List<List<Schedule.Level>> bookingsByRegion) {
+    List<String> messages = new ArrayList<>();
+    for (int i = 0; i < bookingsByRegion.size(); i++) {
+      messages.addAll(
+          RegionWarnings.listWarnings(state, bookingsByRegion.get(i), i, log.getTimeMillis()));
+    }
+    return new DispatchReply.Warnings(messages);
   }
 
   /** Describes the fleet with its capacities from now. {@code query} must have no start. */
@@ -470,49 +475,56 @@ public final class QueryProcessor {
         delivery.countLatestSetpoints(regionIndex));
   }
 
-  private RegionCapacity computeCapacity(int regionIndex, DispatchRequest.GetFleet query) {
-    long timeMillis = log.getTimeMillis();
-    return new RegionCapacity(
-        computeCapacityWatts(regionIndex, Direction.EXPORT, query, timeMillis),
-        computeCapacityWatts(regionIndex, Direction.IMPORT, query, timeMillis));
-  }
-
-  private long computeCapacityWatts(
-      int regionIndex, Direction direction, DispatchRequest.GetFleet query, long timeMillis) {
-    long startMillis = query.startMillis().orElse(timeMillis);
-    long durationMillis = query.durationSeconds() * 1000L;
-    if (startMillis <= timeMillis - durationMillis) {
-      return 0;
+  private Supplier<RegionCapacity> captureCapacity(
+      BookingPlanner planner, int regionIndex, DispatchRequest.GetFleet query) {
+    long timeMillis = planner.getTimeMillis();
+    long startMillis = query.startMillis().orElseThrow();
+    long endMillis = startMillis + query.durationSeconds() * 1000L;
+    if (startMillis > timeMillis) {
+      RegionOffer offer = planner.captureOffer(regionIndex, new Span(startMillis, endMillis));
+      return () ->
+          new RegionCapacity(
+              offer.computeWatts(Direction.EXPORT), offer.computeWatts(Direction.IMPORT));
     }
-    if (startMillis < timeMillis && state.isSpanRuleInForce(timeMillis)) {
-      durationMillis -= timeMillis - startMillis;
-    }
-    return startMillis > timeMillis
-        ? createPlanner(timeMillis)
-            .computeCapacityWatts(
-                regionIndex, direction, new Span(startMillis, startMillis + durationMillis))
-        : createPlanner(timeMillis)
-            .deductUncontrolledOutput(
+    long[] watts = new long[Direction.values().length];
+    if (endMillis > timeMillis) {
+      long durationMillis =
+          endMillis - (state.isSpanRuleInForce(timeMillis) ? timeMillis : startMillis);
+      LimitedRegion region =
+          SetpointLimits.limitRegion(state, regionIndex, timeMillis, timeMillis + durationMillis);
+      planner.addSteps(state.getBatteryCount(regionIndex) / 10);
+      for (Direction direction : Direction.values()) {
+        watts[direction.ordinal()] =
+            planner.deductUncontrolledOutput(
                 regionIndex,
                 direction,
                 timeMillis,
-                SetpointLimits.limitRegion(
-                        state, regionIndex, timeMillis, timeMillis + durationMillis)
-                    .computeCapacity(direction, durationMillis)
-                    .totalWatts());
+                region.computeCapacity(direction, durationMillis).totalWatts());
+      }
+    }
+    return () -> new RegionCapacity(watts[0], watts[1]);
   }
 
-  private DispatchReply.RegionSchedule describeSchedule(String regionId) {
-    long timeMillis = log.getTimeMillis();
+  private Supplier<DispatchReply> captureSchedule(BookingPlanner planner, String regionId) {
+    long timeMillis = planner.getTimeMillis();
+    long index = log.getAppliedIndex();
     int regionIndex = state.getFleet().findRegionIndex(regionId);
-    List<DispatchReply.ScheduledSpan> spans = new ArrayList<>();
-    if (regionIndex >= 0) {
-      List<Schedule.Level> levels = state.getSchedule().getLevels(regionIndex);
-      long[] missingWattHours =
-          createPlanner(timeMillis).getProjection(regionIndex).computeMissingWattHours();
-      for (int i = Schedule.findPosition(levels, timeMillis); i < levels.size(); i++) {
+    List<Schedule.Level> levels =
+        regionIndex < 0 ? List.of() : List.copyOf(planner.getLevels(regionIndex));
+    int firstPosition = Schedule.findPosition(levels, timeMillis);
+    IdTable ids =
+        state.createIdTable(
+            levels.stream().skip(firstPosition).mapToLong(Schedule.Level::instructionIndex));
+    if (firstPosition == levels.size()) {
+      return () ->
+          new DispatchReply.RegionSchedule(regionIndex >= 0, index, timeMillis, List.of(), ids);
+    }
+    EnergyProjection projection = planner.getProjection(regionIndex);
+    return () -> {
+      long[] missingWattHours = projection.computeMissingWattHours();
+      List<DispatchReply.ScheduledSpan> spans = new ArrayList<>();
+      for (int i = firstPosition; i < levels.size(); i++) {
         Schedule.Level level = levels.get(i);
-
         spans.add(
             new DispatchReply.ScheduledSpan(
                 level.instructionIndex(),
@@ -520,19 +532,8 @@ public final class QueryProcessor {
                 level.profile().extractPoints(level.span()),
                 missingWattHours[i]));
       }
-    }
-    return new DispatchReply.RegionSchedule(
-        regionIndex >= 0,
-        log.getAppliedIndex(),
-        timeMillis,
-        spans,
-        state.createIdTable(
-            spans.stream().mapToLong(DispatchReply.ScheduledSpan::instructionIndex)));
-  }
-
-  private BookingPlanner createPlanner(long timeMillis) {
-    planners.add(new BookingPlanner(state, state.getSchedule(), conditions, timeMillis));
-    return planners.getLast();
+      return new DispatchReply.RegionSchedule(true, index, timeMillis, spans, ids);
+    };
   }
 
   private BatteryStatus describeBattery(int batteryIndex) {

@@ -60,6 +60,7 @@ public final class RestrictionLedger {
   private final Map<Integer, RegionRestrictions> restrictionsByRegion = new TreeMap<>();
 
   private long byteCount;
+  private long additionCount;
   private int reserveCount;
   private int nextRegionIndex;
 
@@ -90,6 +91,11 @@ public final class RestrictionLedger {
 
   public boolean isEmpty() {
     return nodeById.isEmpty();
+  }
+
+  /** Counts the additions that this object has applied. It is not replicated state. */
+  public long getAdditionCount() {
+    return additionCount;
   }
 
   /** Returns whether a retained restriction has a reserve. */
@@ -167,6 +173,7 @@ public final class RestrictionLedger {
   }
 
   public void applyAddition(EntryHeader header, RestrictionAddition addition) {
+    additionCount++;
     long timeMillis = header.timeMillis();
     // Shares that no limit uses may be out of date, and the first ones need not wait for a lease.
     addition.restrictions().stream()

@@ -32,20 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Steps one region's {@link EnergyHistogram} through its levels, from the state at one journal
- * time. Its cost does not depend on the number of batteries. See journal/booked-energy.md.
+ * time. It copies that state, so it may pass to another thread, except for its methods about
+ * groups. Its cost does not depend on the number of batteries. See journal/booked-energy.md.
  */
 public final class EnergyProjection {
   private static final long JOULES_PER_WATT_HOUR = 3600;
 
-  /**
-   * About 3 ms of exchanges, for the schedule and for all plans of one question. Beyond it, a
-   * schedule that reverses may seem to lack more energy than it does.
-   */
-  private static final long MAX_EXCHANGE_STEP_COUNT = 400_000;
+  /** About 10 ms, for a re-split's plan on the node thread. 48 blocks need less than half. */
+  private static final long MAX_RESPLIT_STEP_COUNT = 1_500_000;
 
-  /** A decision about many regions shares the steps of this many. */
-  private static final int MAX_UNLIMITED_REGION_COUNT = 40;
-
+  private static final int PROBE_STEP_DIVISOR = 25;
   private static final int BISECTION_COUNT = 6;
 
   private final RegionBaseline baseline;
@@ -53,7 +49,7 @@ public final class EnergyProjection {
   private final LimitTiers tiers;
   private final LimitedRows limitedRows;
   private final List<Row> rows;
-  private final Schedule schedule;
+  private final List<Level> scheduledLevels;
   private final int regionIndex;
   private final long timeMillis;
   private final long transferMillis;
@@ -66,10 +62,6 @@ public final class EnergyProjection {
   private final int arrivingEnd;
   private @Nullable Outcome scheduledOutcome;
   private long stepCount;
-  private long maxExchangeStepCount = MAX_EXCHANGE_STEP_COUNT;
-
-  /** What the present question may still spend on exchanges. */
-  private long remainingStepCount;
 
   /**
    * What each level lacks.
@@ -77,8 +69,7 @@ public final class EnergyProjection {
    * @param missingJoules the energy that it will not move
    * @param unreservedJoules the part of that which it would also lack without power limits
    */
-  private record Outcome(
-      long[] missingJoules, long[] unreservedJoules, boolean hasExchange, long exchangeStepCount) {
+  private record Outcome(long[] missingJoules, long[] unreservedJoules, boolean hasExchange) {
     long sumMissingJoules() {
       return Arrays.stream(missingJoules).sum();
     }
@@ -92,7 +83,7 @@ public final class EnergyProjection {
               Math.max(
                   Math.max(0, missingJoules[i] - allowed.missingJoules[i]),
                   unreservedJoules[i] - allowed.unreservedJoules[i]));
-      return new Outcome(joules, new long[joules.length], hasExchange, exchangeStepCount);
+      return new Outcome(joules, new long[joules.length], hasExchange);
     }
   }
 
@@ -110,7 +101,7 @@ public final class EnergyProjection {
       long transferMillis,
       long timeMillis) {
     this.baseline = baseline;
-    this.schedule = schedule;
+    scheduledLevels = List.copyOf(schedule.getLevels(regionIndex));
     this.regionIndex = regionIndex;
     this.transferMillis = transferMillis;
     this.timeMillis = timeMillis;
@@ -133,15 +124,29 @@ public final class EnergyProjection {
     presentEnergy = UsableEnergy.createFromRows(rows, tiers.limits().size(), overrun);
     rowsBySource.forEach(
         (sourceIndex, sourceRows) ->
-            deductAnySplit(presentEnergy, sourceIndex, transferMillis, sourceRows));
+            deductAnySplit(
+                presentEnergy, schedule.getLevels(sourceIndex), transferMillis, sourceRows));
+    stepCount =
+        600
+            + 20L * arrivingEnd
+            + 3L * tiers.limits().size() * tiers.limits().getLast().offsets().length;
   }
 
-  /** Call it first if one task projects {@code regionCount} regions. */
-  public void shareStepLimit(int regionCount) {
-    maxExchangeStepCount =
-        MAX_EXCHANGE_STEP_COUNT
-            * MAX_UNLIMITED_REGION_COUNT
-            / Math.max(MAX_UNLIMITED_REGION_COUNT, regionCount);
+  public int getRegionIndex() {
+    return regionIndex;
+  }
+
+  public List<Level> getScheduledLevels() {
+    return scheduledLevels;
+  }
+
+  /** Returns the levels that the region would have with a new one. */
+  public List<Level> previewInsertion(Profile profile, Span span) {
+    return Schedule.previewInsertion(
+        scheduledLevels,
+        Level.createCandidate(regionIndex, profile, span),
+        span.endMillis(),
+        timeMillis);
   }
 
   /** Returns the work so far, in steps of about 60 ns. */
@@ -161,7 +166,7 @@ public final class EnergyProjection {
    * with what each would then lack.
    */
   public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels) {
-    Outcome outcome = computeOutcome(presentEnergy, newLevels, maxExchangeStepCount);
+    Outcome outcome = computeOutcome(newLevels);
     List<EnergyDeficit> deficits = new ArrayList<>();
     if (outcome.sumMissingJoules() > 0) {
       Outcome increase = outcome.computeIncrease(mapScheduledOutcome(newLevels));
@@ -182,35 +187,78 @@ public final class EnergyProjection {
   }
 
   /**
-   * Returns the greatest power that a new level can hold for {@code fullPowerMillis} of {@code
-   * span}, without taking energy from another. It cuts older ones until {@code cutEndMillis}.
+   * Returns whether {@link #computeCapacityWatts} can be {@code watts}, at the cost of one plan.
    */
-  public long computeCapacityWatts(
-      Direction direction, Span span, int fullPowerMillis, long cutEndMillis) {
-    LongFunction<Outcome> increaseSource =
-        watts -> {
-          Profile profile =
-              Profile.createConstant(
-                  span.startMillis(), fullPowerMillis, direction.getSign() * watts);
-          List<Level> levels =
-              schedule.previewInsertion(
-                  Level.createCandidate(regionIndex, profile, span), cutEndMillis, timeMillis);
-          Outcome outcome = computeOutcome(presentEnergy, levels, remainingStepCount);
-          remainingStepCount -= outcome.exchangeStepCount();
-          return outcome.computeIncrease(mapScheduledOutcome(levels));
-        };
+  public boolean canHoldWatts(Direction direction, Span span, int fullPowerMillis, long watts) {
+    return computeIncrease(insertCandidate(direction, span, fullPowerMillis, watts))
+            .sumMissingJoules()
+        == 0;
+  }
+
+  /**
+   * Returns the greatest power that a new level can hold for {@code fullPowerMillis} of {@code
+   * span}, without taking energy from another.
+   */
+  public long computeCapacityWatts(Direction direction, Span span, int fullPowerMillis) {
     long limitWatts = presentEnergy.sumLimitWatts(direction, selectRows(span));
-    remainingStepCount = maxExchangeStepCount;
-    long watts = searchWatts(increaseSource, limitWatts, fullPowerMillis);
-    // A truncated plan overstates the shortage, and so Newton's step.
-    return remainingStepCount > 0
-        ? watts
-        : Math.max(watts, searchWatts(increaseSource, limitWatts, fullPowerMillis));
+    if (limitWatts == 0) {
+      return 0;
+    }
+    List<Level> levels = insertCandidate(direction, span, fullPowerMillis, limitWatts);
+    List<Flow> flows = listFlows(levels);
+    LongFunction<Outcome> increaseSource =
+        watts -> computeIncrease(insertCandidate(direction, span, fullPowerMillis, watts));
+    if (!EnergyPlan.reverses(flows)) {
+      return searchWatts(increaseSource, limitWatts, fullPowerMillis);
+    }
+    if (summarizePlan(EnergyPlan.createBounded(presentEnergy, flows, 0), flows, levels)
+            .sumMissingJoules()
+        == 0) {
+      return limitWatts;
+    }
+    long estimateWatts =
+        Math.max(0, limitWatts - estimateShortageWatts(levels, flows, fullPowerMillis));
+    // Neither order of planning always finds the most, because an import needs room for its losses.
+    long probeWatts = estimateWatts + estimateWatts / PROBE_STEP_DIVISOR + 1;
+    if (probeWatts < limitWatts && increaseSource.apply(probeWatts).sumMissingJoules() == 0) {
+      return Math.max(probeWatts, searchWatts(increaseSource, limitWatts, fullPowerMillis));
+    }
+    return searchWatts(increaseSource, estimateWatts, fullPowerMillis);
+  }
+
+  /**
+   * Plans the candidate after all other levels, which finds its greatest power in one plan. Returns
+   * 0 if the others need the candidate, because it displaces what they depend on.
+   */
+  private long estimateShortageWatts(List<Level> levels, List<Flow> flows, int fullPowerMillis) {
+    int flowIndex = flows.stream().map(Flow::kind).toList().indexOf(Flow.Kind.CANDIDATE_LEVEL);
+    var plan = EnergyPlan.createWithDeferredFlow(presentEnergy, flows, flowIndex);
+    Outcome increase =
+        summarizePlan(plan, flows, levels).computeIncrease(mapScheduledOutcome(levels));
+    long missingJoules = plan.getMissingJoules(flowIndex);
+    if (missingJoules == 0 || increase.sumMissingJoules() > missingJoules) {
+      return 0;
+    }
+    return Proportions.scaleUp(missingJoules, 1000, fullPowerMillis);
+  }
+
+  private List<Level> insertCandidate(
+      Direction direction, Span span, int fullPowerMillis, long watts) {
+    return previewInsertion(
+        Profile.createConstant(span.startMillis(), fullPowerMillis, direction.getSign() * watts),
+        span);
+  }
+
+  private Outcome computeIncrease(List<Level> levels) {
+    Outcome outcome = computeOutcome(levels);
+    return outcome.sumMissingJoules() == 0
+        ? outcome
+        : outcome.computeIncrease(mapScheduledOutcome(levels));
   }
 
   private static long searchWatts(
-      LongFunction<Outcome> increaseSource, long limitWatts, int fullPowerMillis) {
-    long watts = limitWatts;
+      LongFunction<Outcome> increaseSource, long maxWatts, int fullPowerMillis) {
+    long watts = maxWatts;
     long upperWatts = watts;
     for (int iteration = 0; watts > 0; iteration++) {
       Outcome increase = increaseSource.apply(watts);
@@ -238,8 +286,11 @@ public final class EnergyProjection {
   /** Returns whether every level is delivered if the splits are ordered only after a time. */
   public boolean survivesAnySplit(long millis) {
     UsableEnergy energy = presentEnergy.createCopy();
-    deductAnySplit(energy, regionIndex, timeMillis + millis, new Flow.Rows(0, stayingEnd));
-    return computeOutcome(energy, schedule.getLevels(regionIndex), 0).sumMissingJoules() == 0;
+    deductAnySplit(energy, scheduledLevels, timeMillis + millis, new Flow.Rows(0, stayingEnd));
+    List<Flow> flows = listFlows(scheduledLevels);
+    return summarizePlan(EnergyPlan.createBounded(energy, flows, 0), flows, scheduledLevels)
+            .sumMissingJoules()
+        == 0;
   }
 
   /**
@@ -247,14 +298,16 @@ public final class EnergyProjection {
    * direction}, by {@link Row#groupKey}. It is empty if the order by time to go serves as well.
    */
   public Long2LongMap planGroupJoules(ChargeEstimate estimate, Direction direction) {
-    List<Flow> flows = listFlows(schedule.getLevels(regionIndex));
+    List<Flow> flows = listFlows(scheduledLevels);
     int flowIndex = flows.stream().map(Flow::direction).toList().indexOf(direction);
     Long2LongOpenHashMap joulesByGroup = new Long2LongOpenHashMap();
     if (flowIndex >= 0
         && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
-        && flows.stream().anyMatch(flow -> flow.isBaseline() || flow.direction() != direction)
-        && (getScheduledOutcome().hasExchange() || getScheduledOutcome().sumMissingJoules() > 0)) {
-      var plan = new EnergyPlan(addMargins(estimate), flows, maxExchangeStepCount);
+        && EnergyPlan.reverses(flows)
+        && summarizePlan(EnergyPlan.createBounded(presentEnergy, flows, 0), flows, scheduledLevels)
+                .sumMissingJoules()
+            > 0) {
+      var plan = EnergyPlan.createBounded(addMargins(estimate), flows, MAX_RESPLIT_STEP_COUNT);
       for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
         joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));
       }
@@ -296,9 +349,9 @@ public final class EnergyProjection {
 
   /** Deducts the most that the levels of a region can take from each of {@code rows}. */
   private void deductAnySplit(
-      UsableEnergy energy, int sourceIndex, long untilMillis, Flow.Rows rows) {
+      UsableEnergy energy, List<Level> levels, long untilMillis, Flow.Rows rows) {
     var flows = new FlowList(presentEnergy);
-    for (Level level : schedule.getLevels(sourceIndex)) {
+    for (Level level : levels) {
       if (rows.end() == rows.first() || level.span().startMillis() >= untilMillis) {
         break;
       }
@@ -309,8 +362,7 @@ public final class EnergyProjection {
 
   private Outcome getScheduledOutcome() {
     if (scheduledOutcome == null) {
-      scheduledOutcome =
-          computeOutcome(presentEnergy, schedule.getLevels(regionIndex), maxExchangeStepCount);
+      scheduledOutcome = computeOutcome(scheduledLevels);
     }
     return scheduledOutcome;
   }
@@ -318,13 +370,12 @@ public final class EnergyProjection {
   /** Returns what each of {@code newLevels} lacks in the schedule, or 0 if it is not there. */
   private Outcome mapScheduledOutcome(List<Level> newLevels) {
     Outcome old = getScheduledOutcome();
-    List<Level> oldLevels = schedule.getLevels(regionIndex);
-    var mapped = new Outcome(new long[newLevels.size()], new long[newLevels.size()], false, 0);
-    // A shortage that only the limit of steps has caused must not hide a real one.
-    for (int i = 0; i < newLevels.size() && old.exchangeStepCount() < maxExchangeStepCount; i++) {
-      int oldIndex = Schedule.findPosition(oldLevels, newLevels.get(i).span().startMillis());
-      if (oldIndex < oldLevels.size()
-          && oldLevels.get(oldIndex).instructionIndex() == newLevels.get(i).instructionIndex()) {
+    var mapped = new Outcome(new long[newLevels.size()], new long[newLevels.size()], false);
+    for (int i = 0; i < newLevels.size(); i++) {
+      int oldIndex = Schedule.findPosition(scheduledLevels, newLevels.get(i).span().startMillis());
+      if (oldIndex < scheduledLevels.size()
+          && scheduledLevels.get(oldIndex).instructionIndex()
+              == newLevels.get(i).instructionIndex()) {
         mapped.missingJoules()[i] = old.missingJoules()[oldIndex];
         mapped.unreservedJoules()[i] = old.unreservedJoules()[oldIndex];
       }
@@ -332,16 +383,14 @@ public final class EnergyProjection {
     return mapped;
   }
 
-  private Outcome computeOutcome(UsableEnergy energy, List<Level> levels, long maxStepCount) {
+  private Outcome computeOutcome(List<Level> levels) {
     List<Flow> flows = listFlows(levels);
-    var plan = new EnergyPlan(energy, flows, maxStepCount);
+    return summarizePlan(EnergyPlan.create(presentEnergy, flows), flows, levels);
+  }
+
+  private Outcome summarizePlan(EnergyPlan plan, List<Flow> flows, List<Level> levels) {
     stepCount += plan.getStepCount() + 60 + 3L * arrivingEnd;
-    var outcome =
-        new Outcome(
-            new long[levels.size()],
-            new long[levels.size()],
-            plan.hasExchange(),
-            plan.getExchangeStepCount());
+    var outcome = new Outcome(new long[levels.size()], new long[levels.size()], plan.hasExchange());
     for (int i = 0; i < flows.size(); i++) {
       outcome.missingJoules()[flows.get(i).levelIndex()] += plan.getMissingJoules(i);
       outcome.unreservedJoules()[flows.get(i).levelIndex()] += plan.getUnreservedJoules(i);

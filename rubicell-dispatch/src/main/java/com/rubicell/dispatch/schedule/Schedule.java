@@ -176,7 +176,8 @@ public final class Schedule {
 
   /** Adds the newest level, and adds the cuts that it makes in older ones to {@code cuts}. */
   public void insertLevel(Level level, long cutEndMillis, long timeMillis, List<Cut> cuts) {
-    List<Level> levels = cutAndInsert(level, cutEndMillis, timeMillis, cuts);
+    List<Level> levels =
+        cutAndInsert(getLevels(level.regionIndex()), level, cutEndMillis, timeMillis, cuts);
     levelsByRegion.put(level.regionIndex(), levels);
     earliestEndMillis = Math.min(earliestEndMillis, levels.getFirst().span().endMillis());
     issueOrder.recordAcceptance(level.regionIndex(), level.issuedAtMillis());
@@ -184,7 +185,12 @@ public final class Schedule {
 
   /** Returns the levels that the region would have after {@link #insertLevel}. */
   public List<Level> previewInsertion(Level level, long cutEndMillis, long timeMillis) {
-    return cutAndInsert(level, cutEndMillis, timeMillis, new ArrayList<>());
+    return previewInsertion(getLevels(level.regionIndex()), level, cutEndMillis, timeMillis);
+  }
+
+  static List<Level> previewInsertion(
+      List<Level> oldLevels, Level level, long cutEndMillis, long timeMillis) {
+    return cutAndInsert(oldLevels, level, cutEndMillis, timeMillis, new ArrayList<>());
   }
 
   /** Removes and returns the levels whose spans have ended by {@code timeMillis}. */
@@ -296,9 +302,8 @@ public final class Schedule {
     }
   }
 
-  private List<Level> cutAndInsert(
-      Level newest, long cutEndMillis, long timeMillis, List<Cut> cuts) {
-    List<Level> oldLevels = getLevels(newest.regionIndex());
+  private static List<Level> cutAndInsert(
+      List<Level> oldLevels, Level newest, long cutEndMillis, long timeMillis, List<Cut> cuts) {
     List<Level> levels = new ArrayList<>(oldLevels.size() + 1);
     for (Level level : oldLevels) {
       Span remainder = level.span().cut(newest.span().startMillis(), cutEndMillis, timeMillis);

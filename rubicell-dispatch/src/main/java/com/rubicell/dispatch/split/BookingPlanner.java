@@ -49,6 +49,7 @@ public final class BookingPlanner {
   private final long transferMillis;
   private final long timeMillis;
   private final Map<ProjectionKey, EnergyProjection> projectionByRegion = new LinkedHashMap<>();
+  private long extraStepCount;
 
   /** Limits are compared by identity. */
   private record ProjectionKey(int regionIndex, List<BatteryLimits> limits) {}
@@ -67,12 +68,22 @@ public final class BookingPlanner {
     this.timeMillis = timeMillis;
   }
 
-  /** Returns the sum of {@link EnergyProjection#getStepCount} over the planners' regions. */
-  public static long countProjectionSteps(List<BookingPlanner> planners) {
-    return planners.stream()
-        .flatMap(planner -> planner.projectionByRegion.values().stream())
-        .mapToLong(EnergyProjection::getStepCount)
-        .sum();
+  /** Returns the work so far, in steps of about 60 ns. */
+  public long countSteps() {
+    long stepCount = extraStepCount;
+    for (EnergyProjection projection : projectionByRegion.values()) {
+      stepCount += projection.getStepCount();
+    }
+    return stepCount;
+  }
+
+  /** Counts work that a caller has done beside the projections. */
+  public void addSteps(long stepCount) {
+    extraStepCount += stepCount;
+  }
+
+  public long getTimeMillis() {
+    return timeMillis;
   }
 
   public List<Level> getLevels(int regionIndex) {
@@ -112,17 +123,11 @@ public final class BookingPlanner {
     return schedule.hasBookingAfter(regionIndex, timeMillis, timeMillis);
   }
 
-  /** Returns the magnitude of the greatest constant power that the region can book for a span. */
-  public long computeCapacityWatts(int regionIndex, Direction direction, Span span) {
-    return deductUncontrolledOutput(
-        regionIndex,
-        direction,
-        span.startMillis(),
-        computeCapacityWatts(
-            getProjection(regionIndex, span),
-            direction,
-            span,
-            span.endMillis() - span.startMillis()));
+  public RegionOffer captureOffer(int regionIndex, Span span) {
+    return new RegionOffer(
+        getProjection(regionIndex, span),
+        span,
+        listUncontrolledWatts(regionIndex, span.startMillis()));
   }
 
   /**
@@ -132,6 +137,12 @@ public final class BookingPlanner {
    */
   public long deductUncontrolledOutput(
       int regionIndex, Direction direction, long startMillis, long watts) {
+    return Math.max(
+        0, watts - listUncontrolledWatts(regionIndex, startMillis)[direction.ordinal()]);
+  }
+
+  private long[] listUncontrolledWatts(int regionIndex, long startMillis) {
+    long[] watts = new long[Direction.values().length];
     int reportingCount = conditions.countReportingBatteries(regionIndex);
     var region =
         new LimitedRegion(
@@ -145,9 +156,12 @@ public final class BookingPlanner {
         conditions
             .findBaseline(regionIndex, new Span(startMillis, startMillis + 1), timeMillis)
             .computeWatts(startMillis);
-    long opposedWatts = direction.getOpposite().getMagnitude(baselineWatts);
-    return Math.max(
-        0, watts - Proportions.scaleUp(opposedWatts, uncontrolledCount, reportingCount));
+    for (Direction direction : Direction.values()) {
+      long opposedWatts = direction.getOpposite().getMagnitude(baselineWatts);
+      watts[direction.ordinal()] =
+          Proportions.scaleUp(opposedWatts, uncontrolledCount, reportingCount);
+    }
+    return watts;
   }
 
   /** As {@link RegionShares#divideProfile}, with the regions' homes. */
@@ -184,46 +198,43 @@ public final class BookingPlanner {
         .toArray(long[][]::new);
   }
 
+  public BookingDivision captureBooking(int[] regionIndexes, Profile profile) {
+    return new BookingDivision(
+        Arrays.stream(regionIndexes).mapToObj(i -> captureOffer(i, profile.getSpan())).toList(),
+        profile,
+        listBaselineWatts(regionIndexes, profile),
+        restrictions.getAdditionCount());
+  }
+
+  /** Returns whether {@code division}, which an earlier planner captured, still applies. */
+  public boolean isCurrent(BookingDivision division) {
+    return division.isCurrent(schedule, restrictions.getAdditionCount(), timeMillis);
+  }
+
   /**
-   * Divides a booking among regions pro rata to what each can promise. Its setpoints are
-   * provisional: batteries get those of the re-split that starts it.
+   * Gives a divided booking its setpoints. They are provisional: batteries get those of the
+   * re-split that starts it.
    */
-  public Splitter.Result splitBooking(int[] regionIndexes, Profile profile, ParallelLoop loop) {
-    Span span = profile.getSpan();
-    List<EnergyProjection> projections =
-        Arrays.stream(regionIndexes).mapToObj(index -> getProjection(index, span)).toList();
-    projections.forEach(projection -> projection.shareStepLimit(regionIndexes.length));
-    List<BatteryLimits> limits =
-        Arrays.stream(regionIndexes)
-            .mapToObj(index -> restrictions.getLimits(index, span))
-            .toList();
-    long[][] levelWatts = new long[regionIndexes.length][profile.watts().length];
-    Optional<Splitter.Infeasible> infeasible =
-        divideProfile(
-            regionIndexes,
-            profile,
-            (direction, durationMillis) -> {
-              long[] watts = new long[regionIndexes.length];
-              loop.runIterations(
-                  watts.length,
-                  i ->
-                      watts[i] =
-                          computeCapacityWatts(
-                              projections.get(i), direction, span, durationMillis));
-              return watts;
-            },
-            levelWatts);
-    if (infeasible.isPresent()) {
-      return infeasible.get();
+  public Splitter.Result splitBooking(BookingDivision division, ParallelLoop loop) {
+    if (division.getRefusal().isPresent()) {
+      return division.getRefusal().get();
     }
-    RegionSplit[] splits = new RegionSplit[regionIndexes.length];
-    long[][] baselineWatts = listBaselineWatts(regionIndexes, profile);
+    Span span = division.getProfile().getSpan();
+    RegionSplit[] splits = new RegionSplit[division.getRegionCount()];
+    List<BatteryLimits> limits =
+        IntStream.range(0, splits.length)
+            .mapToObj(i -> restrictions.getLimits(division.getRegionIndex(i), span))
+            .toList();
     loop.runIterations(
         splits.length,
         i ->
             splits[i] =
                 createProvisionalSplit(
-                    regionIndexes[i], limits.get(i), span, levelWatts[i], baselineWatts[i]));
+                    division.getRegionIndex(i),
+                    limits.get(i),
+                    span,
+                    division.getLevelWatts(i),
+                    division.getBaselineWatts(i)));
     return new Splitter.Feasible(List.of(splits));
   }
 
@@ -232,7 +243,7 @@ public final class BookingPlanner {
       Map<Integer, List<Level>> newLevels, ParallelLoop loop) {
     List<EnergyProjection> projections =
         newLevels.keySet().stream().map(this::getProjection).toList();
-    projections.forEach(projection -> projection.shareStepLimit(projections.size()));
+
     List<List<Level>> levels = List.copyOf(newLevels.values());
     boolean isLarge = levels.stream().mapToInt(List::size).sum() > MAX_SEQUENTIAL_SPAN_COUNT;
     List<List<EnergyDeficit>> deficits =
@@ -242,26 +253,6 @@ public final class BookingPlanner {
             levels.size(),
             i -> deficits.set(i, projections.get(i).findIncreasedDeficits(levels.get(i))));
     return deficits.stream().flatMap(List::stream).toList();
-  }
-
-  /** Returns the region's bookings that its batteries cannot deliver in full. */
-  public List<Level> listUndeliverableBookings(int regionIndex) {
-    if (!hasBooking(regionIndex)) {
-      return List.of();
-    }
-    List<Level> levels = schedule.getLevels(regionIndex);
-    long[] missingWattHours = getProjection(regionIndex).computeMissingWattHours();
-    return IntStream.range(0, levels.size())
-        .filter(i -> missingWattHours[i] > 0)
-        .mapToObj(levels::get)
-        .filter(level -> level.span().startMillis() > timeMillis)
-        .toList();
-  }
-
-  private long computeCapacityWatts(
-      EnergyProjection projection, Direction direction, Span span, long fullPowerMillis) {
-    return projection.computeCapacityWatts(
-        direction, span, (int) fullPowerMillis, span.endMillis());
   }
 
   /**

@@ -1,0 +1,85 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.DispatchReply.Accepted;
+import com.rubicell.dispatch.request.DispatchReply.Outcome;
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.RefusalReason;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The region north has 20 bookings, and each background task of the leader takes 600 ms. */
+class BackgroundProjectionTest {
+  private final BookingFixture fixture = new BookingFixture();
+  private final DispatchFixture cluster = fixture.cluster;
+
+  @BeforeEach
+  void bookRegion() {
+    for (int i = 0; i < 20; i++) {
+      fixture.bookNorth("block-" + i, 600 + 60 * i, 660 + 60 * i, 100);
+    }
+    cluster.awaitLeader().environment().setBackgroundDelayNanos(600_000_000);
+  }
+
+  @Test
+  void acceptsAnInstructionDuringACapacityQuery() {
+    var reply = new CompletableFuture<Optional<DispatchReply.FleetStatus>>();
+    cluster.client.sendQuery(
+        new DispatchRequest.GetFleet(60, Optional.of(fixture.originMillis + 7_200_000)),
+        DispatchReply.FleetStatus.class,
+        reply::complete);
+    cluster.runForMillis(50);
+    fixture.dispatchNow("urgent", 10, 1_000, "north");
+    assertFalse(reply.isDone());
+    assertEquals(
+        50_000,
+        cluster.awaitResult(reply).orElseThrow().regions().getFirst().exportCapacityWatts());
+  }
+
+  @Test
+  void letsOnlyOtherRegionsPassABookingThatIsBeingDivided() {
+    CompletableFuture<Outcome> booking = startBooking(10_000);
+    CompletableFuture<Outcome> sameRegion =
+        cluster.startSubmission(cluster.createRequest("same", 1_000, "north"), Optional.empty());
+    CompletableFuture<Outcome> successor =
+        cluster.startSubmission(cluster.createRequest("next", 1_000, "south"), Optional.of("same"));
+    cluster.runForMillis(200);
+    assertFalse(sameRegion.isDone() || successor.isDone());
+    long bookingIndex = assertInstanceOf(Accepted.class, cluster.awaitResult(booking)).index();
+    long sameIndex = assertInstanceOf(Accepted.class, cluster.awaitResult(sameRegion)).index();
+    long nextIndex = assertInstanceOf(Accepted.class, cluster.awaitResult(successor)).index();
+    assertTrue(bookingIndex < sameIndex && sameIndex < nextIndex);
+
+    booking = startBooking(20_000);
+    fixture.dispatchNow("other", 10, 1_000, "south");
+    assertFalse(booking.isDone());
+    assertInstanceOf(Accepted.class, cluster.awaitResult(booking));
+  }
+
+  @Test
+  void dividesABookingAgainIfACancellationTakesItsEnergyMeanwhile() {
+    fixture.bookNorth("import", 2_000, 2_000 + BookingFixture.HOUR, -40_000);
+    CompletableFuture<Outcome> booking = startBooking(50_000);
+    fixture.cancelInstruction("import");
+    assertFalse(booking.isDone());
+    assertEquals(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(booking)).reason());
+  }
+
+  private CompletableFuture<Outcome> startBooking(long watts) {
+    CompletableFuture<Outcome> outcome =
+        cluster.startSubmission(
+            fixture.createBooking("booking-" + watts, 7_200, 14_400, watts, "north"),
+            Optional.empty());
+    cluster.runForMillis(50);
+    return outcome;
+  }
+}

@@ -1,0 +1,129 @@
+package com.rubicell.dispatch.split;
+
+import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.dispatch.schedule.Schedule.Level;
+import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.ProfilePoints;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Divides a booking among regions, pro rata to what each can promise. It is a snapshot, so {@link
+ * #divideProfile} may run on another thread.
+ */
+public final class BookingDivision {
+  private final List<RegionOffer> offers;
+  private final Profile profile;
+  private final long[][] baselineWatts;
+  private final long[][] levelWatts;
+  private final long additionCount;
+  private Optional<Splitter.Infeasible> refusal = Optional.empty();
+  private List<EnergyDeficit> deficits = List.of();
+
+  /** {@code baselineWatts} is by region and point. {@code additionCount} is of restrictions. */
+  BookingDivision(
+      List<RegionOffer> offers, Profile profile, long[][] baselineWatts, long additionCount) {
+    this.offers = offers;
+    this.profile = profile;
+    this.baselineWatts = baselineWatts;
+    this.additionCount = additionCount;
+    levelWatts = new long[offers.size()][profile.watts().length];
+  }
+
+  /** Call it once, before the getters. */
+  public BookingDivision divideProfile(ParallelLoop loop) {
+    if (new ProfilePoints(profile.offsetsMillis(), profile.watts()).isCease()) {
+      return this;
+    }
+    refusal =
+        RegionShares.divideProfile(
+            profile,
+            offers.size() > 1 ? baselineWatts : new long[0][],
+            (direction, durationMillis) -> {
+              long[] watts = new long[offers.size()];
+              loop.runIterations(
+                  watts.length, i -> watts[i] = computeWeight(i, direction, durationMillis));
+              return watts;
+            },
+            levelWatts);
+    if (refusal.isEmpty()) {
+      List<List<EnergyDeficit>> lists =
+          new ArrayList<>(Collections.nCopies(offers.size(), List.of()));
+      loop.runIterations(offers.size(), i -> lists.set(i, findDeficits(i)));
+      deficits = lists.stream().flatMap(List::stream).toList();
+    }
+    return this;
+  }
+
+  /** Returns the bookings whose missing energy it would increase. */
+  public List<EnergyDeficit> getDeficits() {
+    return deficits;
+  }
+
+  /** Returns whether no entry has changed the regions' spans or added a restriction since. */
+  boolean isCurrent(Schedule schedule, long newAdditionCount, long timeMillis) {
+    return additionCount == newAdditionCount
+        && offers.stream()
+            .map(RegionOffer::projection)
+            .allMatch(
+                projection ->
+                    listOpenLevels(projection.getScheduledLevels(), timeMillis)
+                        .equals(
+                            listOpenLevels(
+                                schedule.getLevels(projection.getRegionIndex()), timeMillis)));
+  }
+
+  Profile getProfile() {
+    return profile;
+  }
+
+  public int getRegionCount() {
+    return offers.size();
+  }
+
+  int getRegionIndex(int position) {
+    return offers.get(position).projection().getRegionIndex();
+  }
+
+  Optional<Splitter.Infeasible> getRefusal() {
+    return refusal;
+  }
+
+  long[] getLevelWatts(int position) {
+    return levelWatts[position];
+  }
+
+  long[] getBaselineWatts(int position) {
+    return baselineWatts[position];
+  }
+
+  /** A single region takes the whole profile, so only a refusal needs its capacity. */
+  private long computeWeight(int position, Direction direction, long durationMillis) {
+    RegionOffer offer = offers.get(position);
+    long peakWatts = profile.computePeakWatts(direction);
+    return offers.size() == 1 && offer.canHoldWatts(direction, durationMillis, peakWatts)
+        ? peakWatts
+        : offer.computeWatts(direction, durationMillis);
+  }
+
+  private List<EnergyDeficit> findDeficits(int position) {
+    EnergyProjection projection = offers.get(position).projection();
+    List<Level> levels = projection.getScheduledLevels();
+    if (levels.isEmpty() || levels.getLast().span().endMillis() <= profile.getEndMillis()) {
+      return List.of();
+    }
+    var regionProfile =
+        new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[position]);
+    return projection.findIncreasedDeficits(
+        projection.previewInsertion(regionProfile, profile.getSpan()));
+  }
+
+  private static List<Level> listOpenLevels(List<Level> levels, long timeMillis) {
+    return levels.subList(Schedule.findPosition(levels, timeMillis), levels.size());
+  }
+}

@@ -104,7 +104,8 @@ final class OutboxFile {
           writer.append('\n').append(text).append(computeChecksum(text));
         }
       }
-      writer.flush();
+      // Whatever a power loss leaves of the next write must not join this write's last line.
+      writer.append('\n').flush();
       channel.force(false);
       return channel.position();
     }

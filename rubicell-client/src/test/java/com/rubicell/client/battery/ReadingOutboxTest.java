@@ -1,5 +1,6 @@
 package com.rubicell.client.battery;
 
+import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -85,15 +86,28 @@ class ReadingOutboxTest {
     addReading(0, 2);
     outbox.close();
     byte[] bytes = Files.readAllBytes(getFile());
-    int lineOffset = new String(bytes, ISO_8859_1).lastIndexOf('\n');
+    int lineOffset = new String(bytes, ISO_8859_1).lastIndexOf("\na,2,");
+    int lineEnd = new String(bytes, ISO_8859_1).stripTrailing().length();
 
-    for (int length = lineOffset; length < bytes.length; length++) {
+    for (int length = lineOffset; length < lineEnd; length++) {
       Files.write(getFile(), Arrays.copyOf(bytes, length));
       openOutbox("a");
       addReading(0, 3);
       assertEquals(List.of("a 1", "a 3"), listStoredReadings());
       outbox.close();
     }
+  }
+
+  @Test
+  void keepsTheLastSyncedLineIfAPowerLossAppendsZeros() throws IOException {
+    openOutbox("a");
+    addReading(0, 1);
+    outbox.close();
+    Files.write(getFile(), new byte[8], StandardOpenOption.APPEND);
+
+    openOutbox("a");
+
+    assertEquals(List.of("a 1"), listStoredReadings());
   }
 
   @Test

@@ -26,8 +26,7 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
 
   private static final String DATASET = "dataset or recordType";
 
-  /** A row without a dataset is a physical notification. */
-  private static final Set<String> BASELINE_DATASETS = Set.of("PN", "FPN", "");
+  private static final Set<String> BASELINE_DATASETS = Set.of("PN", "FPN");
 
   /** The limits, quiescent levels and acceptances that share a download with the notifications. */
   private static final Set<String> SKIPPED_DATASETS =
@@ -60,7 +59,7 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
         content,
         COLUMNS,
         row -> {
-          String dataset = row.getText(DATASET).toUpperCase(Locale.ROOT);
+          String dataset = row.hasColumn(DATASET) ? row.getText(DATASET).toUpperCase(Locale.ROOT) : "PN";
           datasets.add(dataset);
           if (BASELINE_DATASETS.contains(dataset)) {
             unitFinder

@@ -104,8 +104,11 @@ final class OutboxFile {
           writer.append('\n').append(text).append(computeChecksum(text));
         }
       }
-      // Whatever a power loss leaves of the next write must not join this write's last line.
-      writer.append('\n').flush();
+      writer.flush();
+      if (channel.position() > offset) {
+        // Whatever a power loss leaves of the next write must not join this write's last line.
+        writer.append('\n').flush();
+      }
       channel.force(false);
       return channel.position();
     }

@@ -18,12 +18,12 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Applies a journal to the state machine of an in-memory replica that has no peers. */
-final class SnapshotBuilder {
+public final class SnapshotBuilder {
   private final MemoryCluster cluster = new MemoryCluster((_, _, _) -> {});
   private final Disk disk;
   private final StateMachine stateMachine;
 
-  SnapshotBuilder(ClusterSettings settings, int journalId) {
+  public SnapshotBuilder(ClusterSettings settings, int journalId) {
     NodeId nodeId = JournalIds.getReplicas(settings, journalId).getFirst();
     Environment environment = cluster.getEnvironment(nodeId);
     disk = new MemoryDisk(environment);
@@ -46,7 +46,7 @@ final class SnapshotBuilder {
     return (DispatchReplica) stateMachine;
   }
 
-  void applyEntry(Entry entry) {
+  public void applyEntry(Entry entry) {
     stateMachine.applyEntry(entry);
     // The state machine's timers release what it holds for recent entries.
     cluster.runFor(Duration.ofMillis(1));
@@ -57,7 +57,7 @@ final class SnapshotBuilder {
   }
 
   /** Returns the state, once the files that it lists have been written to {@link #getDisk}. */
-  byte[] serializeState() {
+  public byte[] serializeState() {
     var isQueueDrained = new AtomicBoolean();
     disk.execute(Disk.Queue.BACKGROUND, () -> {}, () -> isQueueDrained.set(true));
     while (!isQueueDrained.get()) {

@@ -59,7 +59,8 @@ record LevelSegment(long startSecond, long startWatts, long endSecond, long endW
         content,
         COLUMNS,
         row -> {
-          String dataset = row.hasColumn(DATASET) ? row.getText(DATASET).toUpperCase(Locale.ROOT) : "PN";
+          String dataset =
+              row.hasColumn(DATASET) ? row.getText(DATASET).toUpperCase(Locale.ROOT) : "PN";
           datasets.add(dataset);
           if (BASELINE_DATASETS.contains(dataset)) {
             unitFinder

@@ -80,7 +80,8 @@ final class MarketCsvTest {
         () ->
             CSV.parseBaselines(
                 "f", encode(header + row.formatted("PN", 2) + row.formatted("PM", 2))));
-    assertError("must be PN", () -> CSV.parseBaselines("f", encode(header + row.formatted("", 50))));
+    assertError(
+        "must be PN", () -> CSV.parseBaselines("f", encode(header + row.formatted("", 50))));
   }
 
   @Test

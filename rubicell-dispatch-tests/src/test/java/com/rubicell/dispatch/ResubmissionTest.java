@@ -80,7 +80,7 @@ class ResubmissionTest {
 
   @Test
   void reportsTheBarrierWaitSinceTheCommitAfterAFailover() {
-    fixture.simulation.getNetwork().addFilter((source, _, _) -> source.role() != NodeRole.GATEWAY);
+    silenceGatewaysDuringAFanOut();
     long startNanos = fixture.simulation.getElapsedNanos();
     var outcome =
         fixture.startSubmission(fixture.createRequest("b", 2_000, "north"), Optional.empty());
@@ -95,7 +95,7 @@ class ResubmissionTest {
 
   @Test
   void keepsTheStagesOfTheFirstAcknowledgementInTheStatus() {
-    fixture.simulation.getNetwork().addFilter((source, _, _) -> source.role() != NodeRole.GATEWAY);
+    silenceGatewaysDuringAFanOut();
     var request = fixture.createRequest("b", 2_000, "north");
     var first = (Accepted) fixture.awaitResult(fixture.startSubmission(request, Optional.empty()));
     var retry = (Accepted) fixture.awaitResult(fixture.startSubmission(request, Optional.empty()));
@@ -123,5 +123,10 @@ class ResubmissionTest {
     assertFalse(secondOutcome.isDone());
     fixture.requireAccepted(first);
     assertInstanceOf(Accepted.class, fixture.awaitResult(secondOutcome));
+  }
+
+  private void silenceGatewaysDuringAFanOut() {
+    fixture.requireAccepted(fixture.createRequest("a", 1_000, "north"));
+    fixture.simulation.getNetwork().addFilter((source, _, _) -> source.role() != NodeRole.GATEWAY);
   }
 }

@@ -49,6 +49,8 @@ final class AnnouncementTest {
 
   @Test
   void announcementAfterLostAnnouncementClearsNothing() {
+    cluster.awaitAcknowledgement(cluster.submitInstruction(0, 500));
+    cluster.runForMillis(20);
     network.addFilter((_, _, message) -> !(message instanceof GatewayUpdate));
     long lostIndex = cluster.submitInstruction(0, 1000);
     network.addFilter(

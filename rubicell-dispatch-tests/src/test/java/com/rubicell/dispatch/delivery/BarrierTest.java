@@ -90,6 +90,7 @@ final class BarrierTest {
 
   @Test
   void pausedGatewayCostsOneWindowUntilItIsDeregistered() {
+    startFanOut();
     cluster.gateways.get(0).environment.pause();
     cluster.awaitAcknowledgement(cluster.submitInstruction(0, 1000));
     int ageMillis = cluster.gateways.get(0).delivery.getGrantAgeMillis();
@@ -107,6 +108,7 @@ final class BarrierTest {
   @CsvSource({"100, 125, 153", "200, 25, 53", "260, 0, 1"})
   void leaderWaitsOnlyForTheRestOfASilentGatewaysLastGrant(
       int silenceMillis, int minWaitMillis, int maxWaitMillis) {
+    startFanOut();
     cluster.gateways.get(0).environment.pause();
     cluster.runForMillis(silenceMillis);
 
@@ -114,6 +116,36 @@ final class BarrierTest {
 
     assertTrue(
         waitMillis >= minWaitMillis && waitMillis <= maxWaitMillis, "waitMillis=" + waitMillis);
+  }
+
+  @Test
+  void pausedGatewayDelaysOnlyTheSecondInstructionOfAQuietRegion() {
+    startFanOut();
+    cluster.runForMillis(200);
+    cluster.gateways.get(0).environment.pause();
+
+    assertEquals(0, cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)));
+    assertTrue(cluster.awaitAcknowledgement(cluster.submitInstruction(0, 3000)) > 200);
+  }
+
+  @Test
+  void quietRegionSendsNoSetpointUnderAnEarlierGrant() {
+    startFanOut();
+    cluster.runForMillis(200);
+    TestGateway gateway = cluster.gateways.get(0);
+    NodeId gatewayId = gateway.environment.getNodeId();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter((source, target, _) -> !source.equals(gatewayId) && !target.equals(gatewayId));
+    TestBattery battery = cluster.batteries.getFirst();
+    battery.reboot();
+    battery.sendStatus();
+
+    assertEquals(0, cluster.awaitAcknowledgement(cluster.submitInstruction(0, 2000)));
+    cluster.runForMillis(100);
+    assertTrue(gateway.delivery.hasGrant());
+    assertEquals(1, battery.receivedSetpointCount);
   }
 
   /** A successor that was cut off learns of the last grants only from its voter. */
@@ -213,6 +245,8 @@ final class BarrierTest {
 
   @Test
   void namesTheGatewayThatHasNotReported() {
+    startFanOut();
+    cluster.runForMillis(20);
     cluster.gateways.get(1).environment.pause();
 
     assertEquals(

@@ -10,6 +10,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,9 @@ import java.util.function.IntFunction;
 final class BarrierReporter {
   /** Includes each region that has an announcement, or a superseded setpoint in flight. */
   final BitSet regionIndexes = new BitSet();
+
+  /** See {@link BarrierReport#activeRegions}. */
+  private final BitSet activeRegionIndexes = new BitSet();
 
   private final Environment environment;
   private final ClusterSettings settings;
@@ -50,11 +54,38 @@ final class BarrierReporter {
     this.leaderTracker = leaderTracker;
     this.regions = regions;
     this.sink = sink;
-    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of(), new byte[0]);
+    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of(), new byte[0], new long[0]);
   }
 
-  BarrierReport getReport() {
+  /** Returns the report for a grant request. */
+  BarrierReport refreshReport() {
+    long nowMillis = clock.getNowMillis();
+    for (int index = activeRegionIndexes.nextSetBit(0);
+        index >= 0;
+        index = activeRegionIndexes.nextSetBit(index + 1)) {
+      GatewayRegion region = regions.get(index);
+      if (clock.getGrantMillis() > region.sendRequestMillis && !region.hasWork(nowMillis)) {
+        activeRegionIndexes.clear(index);
+      }
+    }
+    sendIfChanged();
     return report;
+  }
+
+  /** Allows a region to send the setpoints of an entry that no report has covered yet. */
+  void activateRegion(GatewayRegion region) {
+    activeRegionIndexes.set(region.regionIndex);
+    region.activationMillis = SessionTiming.NO_TIME;
+  }
+
+  /** Returns whether the region may send a setpoint. A quiet one first needs the next grant. */
+  boolean requestSending(GatewayRegion region, long nowMillis) {
+    region.sendRequestMillis = nowMillis;
+    if (!activeRegionIndexes.get(region.regionIndex)) {
+      activeRegionIndexes.set(region.regionIndex);
+      region.activationMillis = nowMillis;
+    }
+    return clock.getGrantMillis() > region.activationMillis;
   }
 
   void setAppliedIndex(long index) {
@@ -176,7 +207,11 @@ final class BarrierReporter {
         announcementIndex != report.announcementIndex()
             || reportedIndex > Math.max(report.appliedIndex(), announcementIndex)
             || !oldestInFlight.equals(report.oldestInFlight());
-    if (isUrgent || reportedIndex != report.appliedIndex()) {
+    long[] activeRegions = activeRegionIndexes.toLongArray();
+    if (isUrgent
+        || reportedIndex != report.appliedIndex()
+        || announcementTerm != report.announcementTerm()
+        || !Arrays.equals(activeRegions, report.activeRegions())) {
       report =
           new BarrierReport(
               report.incarnation(),
@@ -185,7 +220,8 @@ final class BarrierReporter {
               announcementTerm,
               announcementIndex,
               oldestInFlight,
-              linkClasses.toByteArray());
+              linkClasses.toByteArray(),
+              activeRegions);
     }
     if (isUrgent) {
       leaderTracker

@@ -38,7 +38,7 @@ final class FanOutScheduler {
   /** The sessions that need something outside their region's fan-out, mostly a resend. */
   private final ArrayDeque<BatterySession> queuedSessions = new ArrayDeque<>();
 
-  /** The sessions whose round trip does not fit in what remains of the grant. */
+  /** The sessions of quiet regions, and those whose round trip does not fit in the grant. */
   private final ArrayDeque<BatterySession> sessionsAwaitingGrant = new ArrayDeque<>();
 
   /** Includes each region whose queue has rows. */

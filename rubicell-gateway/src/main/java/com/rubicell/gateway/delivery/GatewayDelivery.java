@@ -308,7 +308,7 @@ public final class GatewayDelivery implements EnrolmentView {
             clock.getGrantAgeMillis(),
             appliedIndex,
             hasGap,
-            barrierReporter.getReport()));
+            barrierReporter.refreshReport()));
   }
 
   private void handleAnnouncement(InstructionAnnouncement announcement) {
@@ -337,6 +337,9 @@ public final class GatewayDelivery implements EnrolmentView {
       GatewayRegion region = getRegion(feed.key().regionIndex());
       if (hasGrantExpired && feed.key().setpointIndex() > appliedIndex + 1) {
         region.recordSkippedEntries(clock.getNowMillis() - clock.getInputLagMillis());
+      }
+      if (feed.key().setpointIndex() > appliedIndex) {
+        barrierReporter.activateRegion(region);
       }
       region.applyFeed(
           feed,

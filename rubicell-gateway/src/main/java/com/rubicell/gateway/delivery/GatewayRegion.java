@@ -35,6 +35,12 @@ final class GatewayRegion {
   /** The last entry that ended while a battery that had missed it might be running, or 0. */
   long missedIndex;
 
+  /** When a setpoint was last due. The region stays active until a later grant has arrived. */
+  long sendRequestMillis = SessionTiming.NO_TIME;
+
+  /** Setpoints need a grant that was requested after this time, at which the region was quiet. */
+  long activationMillis = SessionTiming.NO_TIME;
+
   /**
    * By ascending index: the current batch, if any, and those whose outcomes or deadlines are
    * pending.
@@ -239,6 +245,16 @@ final class GatewayRegion {
 
   boolean isFinal(SetpointBatch batch) {
     return !isCurrent(batch) && !batch.isAwaitingAnswers() && batch.unverifiedRows.isEmpty();
+  }
+
+  /** Returns whether a setpoint is queued, can still start, or may need a resend. */
+  boolean hasWork(long nowMillis) {
+    for (SetpointBatch batch : batches) {
+      if (batch.isAwaitingAnswers() || batch.findLatestDeadlineMillis(nowMillis) > nowMillis) {
+        return true;
+      }
+    }
+    return !queue.isEmpty();
   }
 
   /** Returns the oldest superseded batch with a setpoint that can still start. */

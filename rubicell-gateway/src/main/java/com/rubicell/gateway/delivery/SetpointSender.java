@@ -22,6 +22,7 @@ final class SetpointSender {
   private final SendLimiter limiter = new SendLimiter();
   private final LeaseRenewer leases;
   private final InFlightSetpoints inFlight;
+  private final BarrierReporter barrierReporter;
 
   SetpointSender(
       Environment environment,
@@ -31,6 +32,7 @@ final class SetpointSender {
       List<GatewayRegion> regions,
       BarrierReporter barrierReporter) {
     this.clock = clock;
+    this.barrierReporter = barrierReporter;
     windowMillis = settings.deliveryWindowMillis();
     leases = new LeaseRenewer(settings, clock, sink);
     inFlight = new InFlightSetpoints(settings, clock, sink, leases, barrierReporter, limiter);
@@ -241,8 +243,9 @@ final class SetpointSender {
       return false;
     }
     // A longer link is tried under any grant that leaves half of the window, as a fresh one does.
-    if (Math.min(leastWindowMillis, windowMillis / 2)
-        > clock.getGrantDeadlineMillis() - nowMillis) {
+    if (!barrierReporter.requestSending(session.region, nowMillis)
+        || Math.min(leastWindowMillis, windowMillis / 2)
+            > clock.getGrantDeadlineMillis() - nowMillis) {
       scheduler.queueUntilNextGrant(session);
       return false;
     }

@@ -9,7 +9,6 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -59,6 +58,10 @@ public final class AcknowledgementBarrier {
   private static final class Waiter {
     private final long entryIndex;
     private final BitSet regions;
+
+    /** The latest setpoints of {@link #regions} that the entry may supersede. */
+    private final long olderIndex;
+
     private final long startNanos;
     private final Consumer<BarrierWait> onPassed;
     private @Nullable Cancellable timeout;
@@ -72,7 +75,12 @@ public final class AcknowledgementBarrier {
     private @Nullable BarrierReport holderReport;
 
     private Waiter(
-        long entryIndex, BitSet regions, long startNanos, Consumer<BarrierWait> onPassed) {
+        long entryIndex,
+        BitSet regions,
+        long olderIndex,
+        long startNanos,
+        Consumer<BarrierWait> onPassed) {
+      this.olderIndex = olderIndex;
       this.entryIndex = entryIndex;
       this.regions = regions;
       this.startNanos = startNanos;
@@ -223,10 +231,14 @@ public final class AcknowledgementBarrier {
   public void awaitEntry(long entryIndex, int[] regionIndexes, Consumer<BarrierWait> onPassed) {
     long nowNanos = environment.getMonotonicNanos();
     BitSet regions = new BitSet();
-    Arrays.stream(regionIndexes).forEach(regions::set);
+    long olderIndex = 0;
+    for (int regionIndex : regionIndexes) {
+      regions.set(regionIndex);
+      olderIndex = Math.max(olderIndex, state.getSetpointIndexBefore(regionIndex, entryIndex));
+    }
     long remainingNanos = computeRemainingNanos(entryIndex, nowNanos);
     long elapsedNanos = Math.clamp(grantExpiryNanos - remainingNanos, 0, grantExpiryNanos);
-    Waiter waiter = new Waiter(entryIndex, regions, nowNanos - elapsedNanos, onPassed);
+    Waiter waiter = new Waiter(entryIndex, regions, olderIndex, nowNanos - elapsedNanos, onPassed);
     if (isLeader()) {
       // Later grants carry the entry, so a gateway sends nothing older under them.
       remainingNanos = Math.min(remainingNanos, lastGrantExpiryNanos - nowNanos);
@@ -261,7 +273,10 @@ public final class AcknowledgementBarrier {
       Gateway gateway = gateways.get(waiter.gatewayIndex);
       if ((isLeader && nowNanos - gateway.lastGrantExpiryNanos >= 0)
           || (gateway.report != null
-              && gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state))) {
+              && (gateway.report.clearsEntry(waiter.entryIndex, waiter.regions, state)
+                  || (isLeader
+                      && gateway.report.areRegionsQuiet(
+                          waiter.olderIndex, waiter.regions, state))))) {
         continue;
       }
       gateway.blockedWaiters.add(waiter);

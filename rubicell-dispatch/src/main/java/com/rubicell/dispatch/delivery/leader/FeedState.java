@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,9 @@ public final class FeedState {
   private record BatteryChange(long index, int[] batteryIndexes, boolean isDeparture) {}
 
   private final List<@Nullable RegionSetpoints> setpointsByRegion = new ArrayList<>();
+
+  /** By region, an index that the setpoints before the current ones do not exceed. */
+  private final LongArrayList previousIndexes = new LongArrayList();
 
   /** Most gateways get the same updates, and share their list. */
   private final Map<Long, List<RegionSetpoints>> setpointsAfterIndex = new TreeMap<>();
@@ -91,9 +95,23 @@ public final class FeedState {
     lastSetpointIndex = Math.max(lastSetpointIndex, setpoints.setpointIndex());
     while (setpointsByRegion.size() <= setpoints.regionIndex()) {
       setpointsByRegion.add(null);
+      previousIndexes.add(0);
     }
-    setpointsByRegion.set(setpoints.regionIndex(), setpoints);
+    RegionSetpoints previous = setpointsByRegion.set(setpoints.regionIndex(), setpoints);
+    previousIndexes.set(setpoints.regionIndex(), previous == null ? 0 : previous.setpointIndex());
     setpointsAfterIndex.clear();
+  }
+
+  /** Returns an index that no setpoints of the region from before {@code entryIndex} exceed. */
+  long getSetpointIndexBefore(int regionIndex, long entryIndex) {
+    RegionSetpoints current =
+        regionIndex < setpointsByRegion.size() ? setpointsByRegion.get(regionIndex) : null;
+    if (current == null) {
+      return 0;
+    }
+    return current.setpointIndex() < entryIndex
+        ? current.setpointIndex()
+        : Math.min(previousIndexes.getLong(regionIndex), entryIndex - 1);
   }
 
   public long getFleetChangeIndex() {
@@ -152,7 +170,9 @@ public final class FeedState {
     discardedChangeIndex = snapshot.fleetChangeIndex();
     fleetChanges.clear();
     setpointsByRegion.clear();
+    previousIndexes.clear();
     setpointsAfterIndex.clear();
     currentSetpoints.forEach(this::setCurrentSetpoints);
+    previousIndexes.replaceAll((long _) -> snapshot.appliedIndex());
   }
 }

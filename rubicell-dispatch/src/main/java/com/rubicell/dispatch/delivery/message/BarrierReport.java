@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * A gateway's statement that no superseded setpoint that it sent can still start, other than the
- * listed ones. The statement stays true, so a delayed or repeated report is harmless.
+ * listed ones. That statement stays true, so a delayed or repeated report is harmless.
  *
  * @param appliedIndex the gateway sends no setpoint that was superseded at or before this index
  * @param announcementTerm the term of the {@link InstructionAnnouncement} that has {@code
@@ -20,6 +20,9 @@ import java.util.Optional;
  * @param oldestInFlight for each region that has one, the oldest superseded entry with a setpoint
  *     that is neither confirmed nor past its deadline, or that the gateway may still send
  * @param linkClasses for each of those, the {@link BarrierWait.OlderSetpoint#linkClass}
+ * @param activeRegions a bitmap by region index. Any other region is quiet: none of its setpoints
+ *     is in flight, and the gateway sends none up to {@code appliedIndex} before it has the grant
+ *     for a request that lists the region again
  */
 @MessageId(250)
 public record BarrierReport(
@@ -29,13 +32,25 @@ public record BarrierReport(
     long announcementTerm,
     long announcementIndex,
     List<DeliveryKey> oldestInFlight,
-    @Since(6) byte[] linkClasses)
+    @Since(6) byte[] linkClasses,
+    @Since(6) long[] activeRegions)
     implements Message {
   /**
    * Returns whether this gateway allows the acknowledgement of an entry that {@code state} holds.
    */
   public boolean clearsEntry(long entryIndex, BitSet regions, FeedState state) {
     return coversEntry(entryIndex, state) && findOlderRow(entryIndex, regions) < 0;
+  }
+
+  /**
+   * Returns whether the gateway needs a new grant to send any setpoint of {@code regions} up to
+   * {@code setpointIndex}. Only the leader may use this, and only with the latest report that it
+   * has received, because it then knows of each such grant. See models/quiet.pml.
+   */
+  public boolean areRegionsQuiet(long setpointIndex, BitSet regions, FeedState state) {
+    return announcementTerm == state.getAppliedTerm()
+        && appliedIndex >= Math.max(setpointIndex, state.getFleetChangeIndex())
+        && !regions.intersects(BitSet.valueOf(activeRegions));
   }
 
   /** Returns why the report does not clear the entry, unless that is because it predates it. */
@@ -52,8 +67,7 @@ public record BarrierReport(
 
   private boolean coversEntry(long entryIndex, FeedState state) {
     // Another term may have other entries at the same indexes. An announcement is by region, so it
-    // does not
-    // cover a battery that has moved without the gateway's knowledge.
+    // does not cover a battery that has moved without the gateway's knowledge.
     boolean isAnnounced =
         announcementIndex >= entryIndex
             && announcementTerm == state.getAppliedTerm()

@@ -109,6 +109,7 @@ named `collected-*` hold the smaller ones of an area.
 - [What the fixes of format versions 3 and 4 cost](cost-of-correctness-fixes.md)
 - [Separate machines: real faults, and how far the design scales](separate-machines.md)
 - [2,000,000 connections on separate hosts](two-million-connections.md)
+- [Where the time goes at 2,000,000 connections](where-the-time-goes.md)
 - [Long runs: an hour of faults, a live period and a whole day](long-runs.md)
 
 ## Tests and reviews

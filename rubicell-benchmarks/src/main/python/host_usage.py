@@ -15,8 +15,9 @@ from typing import Any
 
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 ROLES = ("api", "dispatch", "metering", "settler", "gateway")
-# The states of a thread, in ticks. The kernel counts "disk" only with kernel.task_delayacct=1.
+# The states of a thread, in ticks. "disk" is estimated from the threads that a sample finds in uninterruptible sleep.
 STATES = ("user", "kernel", "disk", "runnable")
+DISK_INDEX = STATES.index("disk")
 STATUS_TIMEOUT_S = 2
 
 Sample = dict[str, Any]
@@ -37,7 +38,8 @@ def read_process_usage(process_id: int) -> Sample:
     for task in Path(f"/proc/{process_id}/task").iterdir():
         name, fields = read_stat(task / "stat")
         runnable_ticks = int((task / "schedstat").read_text().split()[1]) * TICKS_PER_S // 10**9
-        for index, ticks in enumerate((int(fields[11]), int(fields[12]), int(fields[39]), runnable_ticks)):
+        disk_ticks = TICKS_PER_S if fields[0] == "D" else 0
+        for index, ticks in enumerate((int(fields[11]), int(fields[12]), disk_ticks, runnable_ticks)):
             ticks_by_thread[name.rstrip("0123456789-#")][index] += ticks
     _, fields = read_stat(Path(f"/proc/{process_id}/stat"))
     resident_mb = int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20
@@ -92,8 +94,8 @@ def list_usage_changes(directory: Path) -> Iterator[tuple[int, str, Sample, Samp
 
 def subtract_thread_ticks(before: Sample, after: Sample, thread: str) -> list[int]:
     zeros = [0] * len(STATES)
-    pairs = zip(before["threads"].get(thread, zeros), after["threads"].get(thread, zeros), strict=True)
-    return [max(0, later - earlier) for earlier, later in pairs]
+    earlier, later = before["threads"].get(thread, zeros), after["threads"].get(thread, zeros)
+    return [ticks if index == DISK_INDEX else max(0, ticks - earlier[index]) for index, ticks in enumerate(later)]
 
 
 def print_cores(directory: Path, interval_s: int) -> None:

@@ -56,7 +56,9 @@ class Host:
     def start_process(self, name: str, command: list[str]) -> None:
         with (self.output_directory / f"{name}.log").open("a") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        (self.data_directory / f"{name}.pid").write_text(str(process.pid))
+        new_file = self.data_directory / f"{name}.pid.new"  # The sampler reads the file meanwhile.
+        new_file.write_text(str(process.pid))
+        new_file.replace(self.data_directory / f"{name}.pid")
 
     def start_node(self, node: str) -> None:
         self.start_process(node, [self.command, "node", f"{self.data_directory}/cluster/hosts/{self.name}/{node}"])

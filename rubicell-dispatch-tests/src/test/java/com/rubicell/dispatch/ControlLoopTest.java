@@ -341,19 +341,8 @@ class ControlLoopTest {
     fixture.awaitLeader().environment().crash();
     fixture.runForMillis(2_000);
     double laterRatio = measureOutputRatio(meanWatts, intervalMillis);
-    Runnable assertions =
-        () -> {
-          assertEquals(1, ratio, 0.01);
-          assertEquals(1, laterRatio, 0.02);
-        };
-    if (intervalMillis < 1_000) {
-      assertEquals(1, ratio, 0.04);
-      assertEquals(1, laterRatio, 0.04);
-      KnownIssue.allowFailure(
-          "one reading a second misstates the gain of several levels a second", assertions);
-    } else {
-      assertions.run();
-    }
+    assertEquals(1, ratio, 0.01);
+    assertEquals(1, laterRatio, 0.02);
   }
 
   /** Two of the four limits end, and only the other two show that they are still in force. */
@@ -384,9 +373,8 @@ class ControlLoopTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, false", "4, 4, false", "8, 2, false", "12, 2, true"})
-  void lossThatEndedIsNotCarriedToFrequentLevels(
-      int batteryCount, int deratedCount, boolean isKnownIssue) {
+  @CsvSource({"1, 1", "4, 4", "8, 2", "12, 2"})
+  void lossThatEndedIsNotCarriedToFrequentLevels(int batteryCount, int deratedCount) {
     connectFleet(batteryCount);
     inverters.forEach(inverter -> inverter.delaySeconds = 4);
     instructPower(2_800L * batteryCount);
@@ -397,14 +385,7 @@ class ControlLoopTest {
     instructFrequentLevels(3_600 * batteryCount, 2);
     derated.forEach(inverter -> inverter.response = watts -> watts);
     instructFrequentLevels(3_500 * batteryCount, 8);
-    double earlyTrim = instructFrequentLevels(3_400 * batteryCount, 9);
-    Runnable assertion = () -> assertEquals(0, earlyTrim, 0.01);
-    if (isKnownIssue) {
-      KnownIssue.expectFailure(
-          "a trim below the changes of frequent levels outlasts its loss by 20 s", assertion);
-    } else {
-      assertion.run();
-    }
+    assertEquals(0, instructFrequentLevels(3_400 * batteryCount, 9), 0.01);
     assertEquals(0, instructFrequentLevels(3_400 * batteryCount, 150), 0.01);
   }
 
@@ -417,10 +398,8 @@ class ControlLoopTest {
     }
     instructFrequentLevels(10_000, 80);
     inverters.forEach(inverter -> inverter.response = watts -> watts);
-    double earlyTrim = instructFrequentLevels(10_000, 17);
-    KnownIssue.expectFailure(
-        "a trim lasts until readings show that its loss has ended",
-        () -> assertEquals(0, earlyTrim, 0.01));
+    // The inverters' delay, two readings and a report take 9 s.
+    instructFrequentLevels(10_000, 8);
     assertEquals(0, instructFrequentLevels(10_000, 150), 0.01);
   }
 
@@ -501,8 +480,8 @@ class ControlLoopTest {
     inverters.stream()
         .filter(inverter -> inverter.outputWatts > 0)
         .forEach(inverter -> inverter.response = setpoint -> Math.min(setpoint, setpoint * 3 / 5));
-    fixture.runForMillis(20_000);
-    assertTrue(fixture.sumPowerWatts("north") > 3_000);
+    fixture.simulation.runUntil(
+        () -> fixture.sumPowerWatts("north") > 3_000, Duration.ofSeconds(20));
     instructPower(watts);
     fixture.runForMillis(1_000);
     assertEquals(watts, (double) fixture.sumPowerWatts("north"), Math.abs(watts) * 0.09);
@@ -515,6 +494,23 @@ class ControlLoopTest {
     inverters.forEach(inverter -> inverter.meterStepJoules = stepJoules);
     instructPower(watts);
     assertOutputHolds(watts, 3);
+  }
+
+  @Test
+  void reportsNoErrorForTheStepsOfMeters() {
+    connectFleet(30);
+    for (TestInverter inverter : inverters) {
+      inverter.meterStepJoules = 3_600;
+      inverter.uncountedJoules = fixture.simulation.getRandom().nextInt(3_600);
+    }
+    instructPower(40_000);
+    fixture.runForMillis(15_000);
+    for (int second = 15; second < 75; second++) {
+      DispatchReply.RegionStatus region = fixture.listRegions().getFirst();
+      assertEquals(
+          0, (double) (region.excessWatts() + region.shortfallWatts()), 200, "second " + second);
+      fixture.runForMillis(1_000);
+    }
   }
 
   @Test
@@ -547,12 +543,12 @@ class ControlLoopTest {
     fixture.runForMillis(6_000);
     inverters.getLast().response = _ -> 5_000;
     instructPower(watts);
-    fixture.runForMillis(10_000);
+    fixture.runForMillis(4_000);
     DispatchReply.RegionStatus region = fixture.listRegions().getFirst();
     assertEquals(sumOutputWatts() - watts, region.excessWatts() - region.shortfallWatts());
     assertTrue(sumOutputWatts() > watts);
 
-    fixture.runForMillis(50_000);
+    fixture.runForMillis(56_000);
     assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
     assertOutputHolds(watts, 0);
   }

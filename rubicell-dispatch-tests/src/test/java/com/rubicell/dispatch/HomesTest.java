@@ -164,7 +164,9 @@ class HomesTest {
             List.of("north-0", "north-1", "north-2")));
     for (int second = 0; second < 30; second++) {
       fixture.runForMillis(1_000);
-      assertEquals(10_000, sumOutputWatts(), 2_000.0, "second " + second);
+      // The split expects the mean home of each battery, until the next report corrects that.
+      int toleranceWatts = second < 3 ? 2_600 : second < 10 ? 2_000 : 1_000;
+      assertEquals(10_000, sumOutputWatts(), toleranceWatts, "second " + second);
     }
   }
 

@@ -395,15 +395,18 @@ final class GatewayDeliveryTest {
 
     List<RegionTelemetry> regions = cluster.awaitLeader().coordinator.getRegionTelemetry();
     RegionOutput zero = RegionOutput.ZERO;
-    var idleHomes = new RegionOutput.Homes(0, 0, 0, 0, 0, 10);
+    var idleHomes = new RegionOutput.Homes(0, 0, 0, 10);
     assertEquals(
         new RegionTelemetry(
-            0, 0, 10, new RegionOutput(0, 0, idleHomes, zero.unresponsive(), zero.response())),
+            0,
+            0,
+            10,
+            new RegionOutput(
+                0, 0, 0, 0, idleHomes, zero.gain(), zero.scaled(), zero.fixed(), zero.late(), 0)),
         regions.getFirst());
     assertEquals(new RegionTelemetry(1, 10_045, 10, regions.get(1).output()), regions.getLast());
     assertEquals(10_045, regions.get(1).output().deliveredWatts());
-    assertEquals(10_045, regions.get(1).output().response().maxCommandWatts());
-    assertEquals(10_045, regions.get(1).output().response().outputWatts());
+    assertEquals(10_045, regions.get(1).output().commandWatts());
   }
 
   @Test

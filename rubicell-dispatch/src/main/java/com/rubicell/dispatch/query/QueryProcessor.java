@@ -470,7 +470,7 @@ public final class QueryProcessor {
         shortfallWatts,
         errorWatts + shortfallWatts,
         telemetry.meteredWatts(),
-        telemetry.output().homes().releasedWatts(),
+        telemetry.output().sumReleasedWatts(),
         telemetry.reportingBatteryCount(),
         delivery.countLatestSetpoints(regionIndex));
   }

@@ -21,6 +21,12 @@ final class HeldBatteries {
   /** Bounds an extrapolation from setpoints that are hardly above the home power. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 4;
 
+  /** A level of this many mean homes tolerates the changes of one released home. */
+  private static final int LEVEL_TO_HOME_RATIO = 70;
+
+  /** This many homes may stay released at any level, so a small region holds no more for that. */
+  private static final int MIN_RELEASED_LIMIT = 64;
+
   private final Correction correction;
 
   /** The batteries that a restriction holds, which count as running. */
@@ -63,6 +69,7 @@ final class HeldBatteries {
               previousCount - Math.max(0, previousCount - MIN_ROTATED_COUNT) / RELEASE_DIVISOR;
         };
     keptCount = Math.max(keptCount, reservedOffsets.cardinality());
+    keptCount = Math.max(keptCount, eligibleOffsets.cardinality() - computeMaxReleasedCount(level));
     int sign = Integer.signum(correction.homeWatts());
     long excessWatts =
         Arrays.stream(level.watts())
@@ -76,6 +83,18 @@ final class HeldBatteries {
             Math.ceilDiv(excessWatts + Capacity.MIN_WATTS, Math.abs(correction.homeWatts())),
             keptCount,
             eligibleOffsets.cardinality());
+  }
+
+  /**
+   * Released homes change their load between two corrections, by an amount that grows with the
+   * square root of their number. Returns how many keep that within the level's tolerance.
+   */
+  private int computeMaxReleasedCount(Profile level) {
+    long levelWatts = Arrays.stream(level.watts()).map(Math::abs).min().orElseThrow();
+    long ratio = levelWatts / Math.max(1, Math.abs(correction.homeWatts())) / LEVEL_TO_HOME_RATIO;
+    return correction.homeWatts() == 0 || ratio > Short.MAX_VALUE
+        ? Integer.MAX_VALUE
+        : (int) Math.max(MIN_RELEASED_LIMIT, ratio * ratio);
   }
 
   /**

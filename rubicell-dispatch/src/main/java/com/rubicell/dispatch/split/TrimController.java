@@ -1,79 +1,43 @@
 package com.rubicell.dispatch.split;
 
-import static com.rubicell.dispatch.split.OutputHistory.GAIN_SCALE;
+import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
-import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
+import java.util.Comparator;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
- * The control loop on each region's metered total. It keeps two estimates: the gain of the
- * batteries that follow setpoints, and the output of the others. An estimate changes only when the
- * readings rule it out, so a response that is still to come moves nothing, and the loop is stable
- * at any dead time. Nothing is integrated, so lost energy is never made up. See
+ * The control loop on each region's metered total. Gateways predict the output at which each
+ * battery will settle, so a response that is still to come moves nothing, and the loop is stable at
+ * any dead time. Nothing is integrated, so lost energy is never made up. See
  * journal/control-loop.md.
  */
 public final class TrimController implements Correction.Source {
-  /** Gateways sum their batteries' readings once a second. */
+  /** Gateways sum their batteries' predictions once a second. */
   private static final long SAMPLE_INTERVAL_MILLIS = 1000;
 
-  /** Inverters have a gain in this range at any power. Another is a limit or a fault. */
-  private static final long MIN_ORDINARY_GAIN = GAIN_SCALE * 92 / 100;
-
-  private static final long MAX_ORDINARY_GAIN = GAIN_SCALE * 105 / 100;
-
-  /** Wider bounds may be those of a gain that is on its way to another value. */
-  private static final long MAX_PRECISE_WIDTH = GAIN_SCALE / 50;
-
-  private static final long MIN_GAIN = GAIN_SCALE * 2 / 5;
-  private static final long MAX_GAIN = GAIN_SCALE * 2;
+  /** A change of the setpoints by less than this fraction of the level is not worth a re-split. */
+  private static final int LEVEL_DEADBAND_DIVISOR = 700;
 
   private final DispatchState state;
   private final IntFunction<RegionTelemetry> telemetrySource;
   private final RegionTable<RegionLoop> loopByRegion = new RegionTable<>();
 
   private static final class RegionLoop {
-    private final OutputHistory history = new OutputHistory();
+    private final LossEstimate loss = new LossEstimate();
+    private HomeEstimate homes = new HomeEstimate(0, 0, 0);
     private long nextSampleMillis;
-    private HomeEstimate homes = new HomeEstimate(0, 0);
-
-    /** The setpoints of unresponsive batteries that count as lost, and those of all others. */
-    private long lostWatts;
-
-    private long followedWatts;
-
-    private long lostOutputWatts;
-
     private int failedCount;
-    private long gain = GAIN_SCALE;
-
-    /** The last gain that was ordinary. */
-    private long ordinaryGain = GAIN_SCALE;
-
-    /** The range of required power in which another gain holds. */
-    private long minRequiredWatts;
-
-    private long maxRequiredWatts;
-
-    void setGain(
-        long newGain, boolean isPrecise, int sign, long minOutputWatts, long maxCommandWatts) {
-      gain = Math.clamp(newGain, MIN_GAIN, MAX_GAIN);
-      if (isPrecise && gain >= MIN_ORDINARY_GAIN && gain <= MAX_ORDINARY_GAIN) {
-        ordinaryGain = gain;
-      }
-      // Power below what was delivered may escape a limit, and far more uses other batteries.
-      long lowerWatts = sign * minOutputWatts * 9 / 10;
-      long upperWatts = 2 * maxCommandWatts * sign;
-      minRequiredWatts = Math.min(lowerWatts, upperWatts);
-      maxRequiredWatts = Math.max(lowerWatts, upperWatts);
-    }
+    private boolean hasUnresponsiveBattery;
+    private Correction selected = Correction.NONE;
   }
 
   /** {@code telemetrySource} takes a region index. */
@@ -94,7 +58,7 @@ public final class TrimController implements Correction.Source {
             timeMillis
                 + SAMPLE_INTERVAL_MILLIS
                 - Math.floorMod(timeMillis - phaseMillis, SAMPLE_INTERVAL_MILLIS);
-        updateEstimates(loop, regionIndex);
+        updateEstimates(loop, regionIndex, timeMillis);
       }
     }
   }
@@ -106,40 +70,24 @@ public final class TrimController implements Correction.Source {
     }
     RegionLoop loop = getLoop(regionIndex);
     // A battery that has just been reported as failed is replaced, and must not also be trimmed.
-    if (loop.lostWatts != 0 && loop.failedCount != countFailedBatteries(regionIndex)) {
-      updateLoss(loop, regionIndex, telemetrySource.apply(regionIndex).output());
+    if (loop.hasUnresponsiveBattery && loop.failedCount != countFailedBatteries(regionIndex)) {
+      updateEstimates(loop, regionIndex, timeMillis);
     }
-    boolean hasHomes = state.getMarket().hasBaselineRule(state.getPeriod(timeMillis));
-    long releasedWatts = hasHomes ? loop.homes.getReleasedWatts() : 0;
-    long requiredWatts = level.computeWatts(timeMillis) - releasedWatts;
-    if (loop.gain != loop.ordinaryGain
-        && (requiredWatts < loop.minRequiredWatts || requiredWatts > loop.maxRequiredWatts)) {
-      loop.gain = loop.ordinaryGain;
-      loop.history.discardGainEvidence();
-    }
-    long thousandths = (1000 * GAIN_SCALE + loop.gain / 2) / loop.gain - 1000;
-    if (Long.signum(loop.lostWatts) == Long.signum(requiredWatts) && requiredWatts != 0) {
-      thousandths +=
-          1000L
-              * Long.signum(requiredWatts)
-              * (loop.lostWatts - (hasHomes ? 0 : loop.lostOutputWatts))
-              / Math.max(Math.abs(requiredWatts), Math.abs(loop.followedWatts));
-    }
-    thousandths = Math.max(thousandths, 1000 * GAIN_SCALE / MAX_GAIN - 1000);
-    Correction homes =
-        hasHomes ? loop.homes.selectCorrection(level.computeWatts(timeMillis)) : Correction.NONE;
+    Correction selected =
+        updateSelection(loop, level.computeWatts(timeMillis), hasHomes(timeMillis));
+    long thousandths = selected.trimThousandths();
     int batteryCount = state.getBatteryCount(regionIndex);
     for (long levelWatts : level.watts()) {
       // The split may hold any number of batteries.
       long watts =
           Math.max(
-              Math.abs(levelWatts - homes.releasedWatts()),
-              Math.abs(levelWatts - homes.applyHeldCount(batteryCount).releasedWatts()));
+              Math.abs(levelWatts - selected.releasedWatts()),
+              Math.abs(levelWatts - selected.applyHeldCount(batteryCount).releasedWatts()));
       // The bound counts whole kilowatts, and interpolated points must fit it too.
       long maxTrimWatts = RegionSplit.computeMaxTrimWatts(watts, batteryCount) - 1000;
       thousandths = Math.min(thousandths, 1000 * maxTrimWatts / Math.max(1, watts));
     }
-    return new Correction((int) thousandths, homes.releasedWatts(), homes.homeWatts());
+    return new Correction((int) thousandths, selected.releasedWatts(), selected.homeWatts());
   }
 
   private int countFailedBatteries(int regionIndex) {
@@ -149,34 +97,45 @@ public final class TrimController implements Correction.Source {
         .countByState()[RegionAvailability.NOT_DELIVERING];
   }
 
-  private void updateLoss(RegionLoop loop, int regionIndex, RegionOutput output) {
-    loop.lostWatts =
-        OutputHistory.countsLateAsLost(output) ? output.unresponsive().commandWatts() : 0;
-    loop.lostOutputWatts = output.unresponsive().outputWatts();
-    loop.followedWatts = output.response().commandWatts();
-    loop.failedCount = loop.lostWatts == 0 ? 0 : countFailedBatteries(regionIndex);
+  private boolean hasHomes(long timeMillis) {
+    return state.getMarket().hasBaselineRule(state.getPeriod(timeMillis));
   }
 
-  private void updateEstimates(RegionLoop loop, int regionIndex) {
+  /** Keeps the previous correction if the new one would hardly change the setpoints. */
+  private static Correction updateSelection(RegionLoop loop, long levelWatts, boolean hasHomes) {
+    long requiredWatts = levelWatts - (hasHomes ? loop.homes.getReleasedWatts() : 0);
+    long ratio = loop.loss.computeSetpointRatio(requiredWatts);
+    long selectedRatio = GAIN_SCALE + (long) GAIN_SCALE * loop.selected.trimThousandths() / 1000;
+    long unheldWatts = hasHomes ? loop.homes.getUnheldWatts() : 0;
+    int homeWatts = hasHomes ? loop.homes.getHomeWatts() : 0;
+    Correction selected = loop.selected;
+    long changeWatts =
+        Math.abs(requiredWatts * (ratio - selectedRatio) / GAIN_SCALE)
+            + Math.abs(unheldWatts - selected.releasedWatts());
+    // At a level of 0 W, as at the start of a ramp, the trim applies only to later points.
+    if (selected.homeWatts() != homeWatts
+        || changeWatts * LEVEL_DEADBAND_DIVISOR >= Math.abs(levelWatts)) {
+      int trimThousandths = (int) ((1000 * ratio + GAIN_SCALE / 2) / GAIN_SCALE - 1000);
+      loop.selected = new Correction(trimThousandths, unheldWatts, homeWatts);
+    }
+    return loop.selected;
+  }
+
+  private void updateEstimates(RegionLoop loop, int regionIndex, long timeMillis) {
     RegionTelemetry telemetry = telemetrySource.apply(regionIndex);
     if (telemetry.reportingBatteryCount() == 0) {
       return;
     }
-    loop.history.addSample(telemetry.output(), telemetry.reportingBatteryCount());
-    loop.homes.updateEstimate(loop.history, telemetry.output().homes());
-    updateLoss(loop, regionIndex, telemetry.output());
-    OutputHistory.GainEvidence evidence = loop.history.boundGain();
-    OutputHistory.Bounds bounds = evidence.bounds();
-    boolean isOrdinaryPossible = bounds.contains(loop.ordinaryGain);
-    // A new trim makes the ordinary gain possible for a moment, and must outlast that.
-    if (!isOrdinaryPossible || !bounds.contains(loop.gain)) {
-      loop.setGain(
-          isOrdinaryPossible ? loop.ordinaryGain : bounds.correctValue(loop.gain),
-          bounds.max() <= bounds.min() + MAX_PRECISE_WIDTH,
-          Long.signum(telemetry.output().response().commandWatts()),
-          evidence.minOutputWatts(),
-          evidence.maxCommandWatts());
+    // A failed battery keeps its setpoint until its failure is journaled, and still needs its trim.
+    if (loop.hasUnresponsiveBattery
+        && telemetry.output().failedCommandWatts() != 0
+        && loop.failedCount == countFailedBatteries(regionIndex)) {
+      return;
     }
+    loop.homes.updateEstimate(telemetry.output(), telemetry.reportingBatteryCount());
+    loop.loss.updateEstimate(telemetry.output(), hasHomes(timeMillis));
+    loop.hasUnresponsiveBattery = telemetry.output().sumUnresponsive().batteryCount() > 0;
+    loop.failedCount = loop.hasUnresponsiveBattery ? countFailedBatteries(regionIndex) : 0;
   }
 
   private RegionLoop getLoop(int regionIndex) {
@@ -193,24 +152,22 @@ public final class TrimController implements Correction.Source {
     RegionSplit split = assignment.split();
     long[] setpointWatts = assignment.profile().watts();
     // The gateways of the former leader's site may be missing from the first samples.
-    loop.history.expectBatteries(
-        state.getFleet().getRegion(regionIndex).countByState()[RegionAvailability.AVAILABLE]);
-    loop.homes = new HomeEstimate(split.getReleasedWatts(0), split.countHeld());
+    loop.homes =
+        new HomeEstimate(
+            split.getReleasedWatts(0),
+            split.countHeld(),
+            state.getFleet().getRegion(regionIndex).countByState()[RegionAvailability.AVAILABLE]);
     // The capacity may hide part of the trim at some points.
-    for (int point = 0; point < setpointWatts.length; point++) {
-      long watts = Math.abs(setpointWatts[point]);
-      if (watts >= Capacity.MIN_WATTS) {
-        long gain = GAIN_SCALE - GAIN_SCALE * split.getTrimWatts(point) / setpointWatts[point];
-        if (Math.abs(gain - GAIN_SCALE) > Math.abs(loop.gain - GAIN_SCALE)) {
-          loop.setGain(
-              gain,
-              /* isPrecise= */ true,
-              Long.signum(setpointWatts[point]),
-              watts * gain / GAIN_SCALE * 4 / 5,
-              watts);
-        }
-      }
-    }
+    IntStream.range(0, setpointWatts.length)
+        .filter(point -> Math.abs(setpointWatts[point]) >= Capacity.MIN_WATTS)
+        .boxed()
+        .max(
+            Comparator.comparingLong(
+                point -> Math.abs(GAIN_SCALE * split.getTrimWatts(point) / setpointWatts[point])))
+        .ifPresent(
+            point ->
+                loop.loss.restoreLoss(
+                    setpointWatts[point], setpointWatts[point] - split.getTrimWatts(point)));
     return loop;
   }
 }

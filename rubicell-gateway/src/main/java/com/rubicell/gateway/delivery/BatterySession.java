@@ -62,7 +62,7 @@ public final class BatterySession {
   private byte declaredLimits;
   private long expectedStatusMillis;
 
-  private long readingMillis = NO_TIME;
+  long readingMillis = NO_TIME;
 
   BatterySession(
       BatteryEnrolment enrolment, int handle, GatewayRegion region, @Nullable WriteGroup group) {
@@ -186,7 +186,7 @@ public final class BatterySession {
     readingMillis = statusMillis;
     meteredWatts = joules;
     if (instructionIndex != 0 && !state.isCommanded()) {
-      monitor.recordUnknownCommand(second, joules);
+      monitor.recordUnknownCommand(joules);
     }
     if (hasKnownCommand()) {
       monitor.recordReading(

@@ -1,87 +1,105 @@
 package com.rubicell.gateway.delivery;
 
+import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
+
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 
-/** Sums the {@link ResponseMonitor}s of one region, for the leader's control loop. */
+/** Sums the predictions of one region's {@link ResponseMonitor}s, for the leader's control loop. */
 final class OutputTotals {
+  /** An ordinary gain that is less certain than this has no weight. */
+  private static final int MAX_GAIN_ERROR = GAIN_SCALE / 20;
+
   private long uninstructedWatts;
+  private long commandWatts;
+  private long failedCommandWatts;
 
   private long releasedWatts;
-
   private int heldCount;
-  private long displacedWatts;
-  private int unknownCount;
   private long knownWatts;
   private int knownCount;
 
-  private long unresponsiveCommandWatts;
-  private long unresponsiveOutputWatts;
+  private long weightWatts;
+  private long weightedOutputWatts;
+  private long weightedErrorWatts;
+  private int measuredCount;
 
-  private long commandWatts;
-  private long responseWatts;
-  private long minCommandWatts;
-  private long maxCommandWatts;
-  private long overdueWatts;
-  private int lateCount;
-  private int coarseMeterCount;
-  private long responseJoules;
+  private final DeviationTotals scaled = new DeviationTotals();
+  private final DeviationTotals fixed = new DeviationTotals();
+  private final DeviationTotals late = new DeviationTotals();
+  private int requiredWitnessCount;
+
+  private static final class DeviationTotals {
+    private long commandWatts;
+    private long outputWatts;
+    private long stuckWatts;
+    private int batteryCount;
+
+    /** An output that a lower command would not remove is stuck. */
+    void addFixedOutput(int command, int output) {
+      batteryCount++;
+      commandWatts += command;
+      if ((long) command * output > 0 && Math.abs((long) output) < Math.abs((long) command)) {
+        outputWatts += output;
+      } else {
+        stuckWatts += output;
+      }
+    }
+
+    RegionOutput.Deviation createDeviation() {
+      return new RegionOutput.Deviation(commandWatts, outputWatts, stuckWatts, batteryCount);
+    }
+  }
 
   /** Adds a battery whose readings are missing, or may follow another gateway's setpoint. */
   void addUnmeteredBattery(boolean isHeld) {
     heldCount += isHeld ? 1 : 0;
-    unknownCount += isHeld ? 1 : 0;
   }
 
   /** {@code isInstructed} says whether the battery's latest reading names an instruction. */
   void addBattery(ResponseMonitor monitor, boolean isInstructed) {
     uninstructedWatts += isInstructed ? 0 : monitor.outputWatts;
     if (monitor.isIgnoringCommands()) {
-      heldCount += monitor.isHeld ? 1 : 0;
-      releasedWatts += monitor.outputWatts;
+      // The split that follows the report of a failure does not hold the battery.
+      heldCount += monitor.isHeld && !monitor.hasFailed() ? 1 : 0;
+      releasedWatts += monitor.getSteadyWatts();
+      failedCommandWatts += monitor.isHeld ? Math.abs((long) monitor.commandWatts) : 0;
       return;
     }
-    boolean isKnown = monitor.hasHomePower();
+    boolean isKnown = monitor.hasHomePower;
     knownWatts += monitor.homeWatts;
     knownCount += isKnown ? 1 : 0;
-    boolean isAtRest = monitor.isAtRest();
-    if (monitor.isHeld || (!isAtRest && !isKnown)) {
-      heldCount++;
-      displacedWatts += monitor.homeWatts;
-      unknownCount += isKnown ? 0 : 1;
-    } else if (!isAtRest) {
+    int command = monitor.isHeld ? monitor.commandWatts : 0;
+    commandWatts += command;
+    heldCount += monitor.isHeld || !isKnown ? 1 : 0;
+    int witnessCount = monitor.countRequiredWitnesses();
+    requiredWitnessCount += monitor.isHeld || monitor.isUnresponsive() ? witnessCount : 0;
+    if (monitor.isUnresponsive()) {
+      (witnessCount == 0 ? fixed : late).addFixedOutput(command, monitor.getSteadyWatts());
+    } else if (!monitor.isHeld) {
       releasedWatts += monitor.homeWatts;
-    }
-    if (isAtRest) {
-      releasedWatts += monitor.outputWatts;
-    } else if (monitor.hasPowerInRange() || monitor.isUnresponsive()) {
-      addResponse(monitor);
+    } else if (command != 0) {
+      addGain(monitor);
     }
   }
 
-  private void addResponse(ResponseMonitor monitor) {
-    long rangeWatts = (long) monitor.maxCommandWatts - monitor.minCommandWatts;
-    if (monitor.isUnresponsive()) {
-      unresponsiveCommandWatts += monitor.meanCommandWatts;
-      unresponsiveOutputWatts += monitor.outputWatts;
-      overdueWatts += monitor.mayStillRespond() ? rangeWatts : 0;
-      lateCount += monitor.mayStillRespond() ? 1 : 0;
-      return;
-    }
-    coarseMeterCount += monitor.hasCoarseMeter() ? 1 : 0;
-    commandWatts += monitor.meanCommandWatts;
-    responseWatts += monitor.outputWatts;
-    if (monitor.isOverdue()) {
-      minCommandWatts += monitor.meanCommandWatts;
-      maxCommandWatts += monitor.meanCommandWatts;
-      if (rangeWatts > 0 && !monitor.isNearCommand()) {
-        overdueWatts += rangeWatts;
-        lateCount++;
+  private void addGain(ResponseMonitor monitor) {
+    int command = monitor.commandWatts;
+    int gainError = (monitor.maxGain - monitor.minGain) / 2;
+    if (monitor.hasExtraordinaryGain()) {
+      int gain = monitor.estimateGain();
+      if (gain < RegionOutput.MIN_GAIN || gain > RegionOutput.MAX_GAIN) {
+        fixed.addFixedOutput(command, monitor.outputWatts);
+      } else {
+        scaled.batteryCount++;
+        scaled.commandWatts += command;
+        scaled.outputWatts += monitor.predictWatts();
       }
-    } else {
-      minCommandWatts += monitor.minCommandWatts;
-      maxCommandWatts += monitor.maxCommandWatts;
-      lateCount += monitor.isSlow() ? 1 : 0;
-      responseJoules += rangeWatts * monitor.getMaxResponseSeconds();
+    } else if (gainError < MAX_GAIN_ERROR) {
+      long weight = Math.abs((long) command) * (MAX_GAIN_ERROR - gainError) / MAX_GAIN_ERROR;
+      weightWatts += weight;
+      weightedOutputWatts += (weight * (monitor.minGain + gainError) + GAIN_SCALE / 2) / GAIN_SCALE;
+      weightedErrorWatts += weight * gainError / GAIN_SCALE + 1;
+      measuredCount++;
     }
   }
 
@@ -89,17 +107,13 @@ final class OutputTotals {
     return new RegionOutput(
         deliveredWatts,
         uninstructedWatts,
-        new RegionOutput.Homes(
-            releasedWatts, heldCount, displacedWatts, unknownCount, knownWatts, knownCount),
-        new RegionOutput.Unresponsive(unresponsiveCommandWatts, unresponsiveOutputWatts),
-        new RegionOutput.Response(
-            commandWatts,
-            responseWatts,
-            minCommandWatts,
-            maxCommandWatts,
-            overdueWatts,
-            lateCount,
-            coarseMeterCount,
-            responseJoules));
+        commandWatts,
+        failedCommandWatts,
+        new RegionOutput.Homes(releasedWatts, heldCount, knownWatts, knownCount),
+        new RegionOutput.Gain(weightWatts, weightedOutputWatts, weightedErrorWatts, measuredCount),
+        scaled.createDeviation(),
+        fixed.createDeviation(),
+        late.createDeviation(),
+        requiredWitnessCount);
   }
 }

@@ -1,14 +1,16 @@
 package com.rubicell.gateway.delivery;
 
-import com.rubicell.dispatch.delivery.message.RegionOutput;
-import com.rubicell.model.dispatch.PowerLimits;
+import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
+import static com.rubicell.dispatch.delivery.message.RegionOutput.MAX_ORDINARY_GAIN;
+import static com.rubicell.dispatch.delivery.message.RegionOutput.MIN_ORDINARY_GAIN;
 
 /**
- * Finds the range of commands to which one battery may still be responding, and whether it has
- * stopped following them. A released battery's command is its home power. It judges no loss: the
- * leader does that from the region's sums. See journal/control-loop.md.
+ * Predicts the output at which one battery will settle under its present command. The model is a
+ * dead time and a gain, or an output that is fixed. A released battery's command is its home power.
+ * The model changes only when readings rule it out for every command to which they may be a
+ * response. See journal/control-loop.md.
  */
-final class ResponseMonitor {
+final class ResponseMonitor extends FailureDetector {
   /** The command of a battery that follows no setpoint. */
   static final int RELEASED = Integer.MIN_VALUE;
 
@@ -18,31 +20,31 @@ final class ResponseMonitor {
   /** Covers the phase of a command within its second, and the age of a reading. */
   private static final int TOLERANCE_SECONDS = 2;
 
-  private static final int MAX_RESPONSE_SECONDS = MAX_DEAD_TIME_SECONDS + 2 * TOLERANCE_SECONDS;
+  static final int MAX_RESPONSE_SECONDS = MAX_DEAD_TIME_SECONDS + 2 * TOLERANCE_SECONDS;
+
+  /** Inverters deliver nothing of a smaller setpoint. */
+  static final int MIN_WATTS = 100;
 
   /** Nearly all batteries have begun to respond by this time. */
   private static final int USUAL_RESPONSE_SECONDS = 12;
 
-  /** Inverters deliver nothing of a smaller setpoint. */
-  private static final int MIN_WATTS = 100;
+  /** A meter with steps may take this many readings to show that a ramp goes on. */
+  private static final int STEP_METER_RUN_LENGTH = 6;
 
-  /** A meter may count in steps of up to 10 Wh. This adds a tenth for an inverter's loss. */
-  private static final int MAX_METER_STEP_JOULES = 40_000;
+  /** A late battery counts as fixed if it is one of at least this many held ones. */
+  private static final int MEASURED_WITNESS_COUNT = 3;
 
-  /** A failure is reported for this long after its last evidence, which covers a failover. */
-  private static final int FAILURE_REPORT_SECONDS = 5;
+  /** The same for one whose response time is unknown, and may be the longest. */
+  private static final int UNMEASURED_WITNESS_COUNT = 10;
 
   /** An output below this share of its command shows a limit, and no ordinary loss. */
-  private static final int LIMITED_PERCENT = 85;
+  private static final int LIMITED_GAIN = GAIN_SCALE * 85 / 100;
+
+  /** The magnitude of a gain's bounds before any reading. */
+  private static final int UNBOUNDED_GAIN = 1_000 * GAIN_SCALE;
 
   /** A limit is reported for this long after its last evidence, which ends with a release. */
   private static final int LIMIT_REPORT_SECONDS = 120;
-
-  /** After a longer time without a reading, the commands in it are not averaged. */
-  private static final int MAX_READING_INTERVAL_MILLIS = 3_000;
-
-  /** The home power of a meter that counts in steps is the mean of about this many readings. */
-  private static final int HOME_READING_COUNT = 32;
 
   boolean isHeld;
   int commandWatts;
@@ -50,9 +52,9 @@ final class ResponseMonitor {
   /** The output when the battery was last released and at rest. */
   int homeWatts;
 
-  /** The mean command since the previous reading, and the output in the latest one. */
-  int meanCommandWatts;
+  boolean hasHomePower;
 
+  /** The present output, without the steps of the meter. */
   int outputWatts;
 
   /** The range of the commands to which the battery may still be responding. */
@@ -60,18 +62,23 @@ final class ResponseMonitor {
 
   int maxCommandWatts;
 
-  /** The time from a command to the end of the battery's response, or its upper bound. */
+  /** The bounds of the output divided by the setpoint. */
+  int minGain = -UNBOUNDED_GAIN;
+
+  int maxGain = UNBOUNDED_GAIN;
+
+  /** Whether those bounds are from readings under one command. */
+  private boolean hasSettledGain;
+
+  /** The time from a command to the start of the battery's response, or its upper bound. */
   private int responseSeconds = MAX_RESPONSE_SECONDS;
 
   private boolean isResponseMeasured;
 
-  private int homeReadingCount;
+  /** Whether the last response began far later than most do. */
+  private boolean isSlow;
 
-  /** Whether the previous reading was one of the home power. */
-  private boolean wasServingHome;
-
-  private long commandMillis;
-  private long commandMillijoules;
+  private long lastSecond;
   private long readingMillis;
 
   /** The range of the commands since {@link #rangeSecond}, which will replace the present one. */
@@ -79,49 +86,39 @@ final class ResponseMonitor {
 
   private int nextMaxWatts;
   private long rangeSecond;
+  private long changeSecond;
 
-  private long lastSecond;
-  private int lastJoules;
-  private int lastCommandWatts;
-  private int steadyReadingCount;
-
-  /** Whether the output is still at {@link #stepWatts}, where it was before a large change. */
-  private boolean isAwaitingResponse;
-
-  private int stepWatts;
-  private long stepSecond;
-
-  /** Whether the range was one command at the previous reading, and before the step. */
+  /** Whether the range was one command at the previous reading. */
   private boolean wasSettled = true;
 
+  private Motion motion = Motion.FOLLOWING;
+
+  /** The output that an unmoved battery had at {@link #stepSecond}, when its command left it. */
+  private int stepWatts;
+
+  private long stepSecond;
+
+  /** The first command since the output had that value, which may have been a small change. */
+  private long firstChangeSecond;
+
+  /** Whether no earlier command can move the output. */
   private boolean isStepIsolated;
 
-  /** By how much the energy since the step exceeds what no response would give. */
-  private long movedJoules;
+  /** The output that two readings agree on, for a battery that does not follow. */
+  private int steadyWatts;
 
-  /** What has been counted for readings of 0 J, and the limit of that: the last other reading. */
-  private int creditedJoules;
-
-  private int maxCreditJoules;
-
-  /** The mean of the output minus the command, over about 4 readings. */
-  private int meanErrorWatts;
-
-  private int limitedReadingCount;
-  private long limitWatts;
+  private int limitWatts;
   private long limitedUntilSecond;
 
-  private boolean hasOutputReading;
-  private boolean hasFineMeter;
+  private enum Motion {
+    FOLLOWING,
 
-  /** The consecutive readings that contradict their commands, and the energy of those. */
-  private int failedSeconds;
+    /** The output has not yet moved towards a command that is far from it. */
+    AWAITED,
 
-  private long failedJoules;
-  private boolean hasEarlierFailure;
-  private boolean ignoresCommands;
-  private byte failedLimits;
-  private long failedSecond;
+    /** It did not move in time, because the inverter is at a limit, dead or stuck. */
+    FIXED
+  }
 
   /** Returns whether a reading shows no output. An idle inverter still draws a few watts. */
   static boolean isStandby(int joules) {
@@ -133,37 +130,18 @@ final class ResponseMonitor {
    * #RELEASED}.
    */
   void recordCommand(int command, long timeMillis) {
-    isHeld = command != RELEASED;
-    int watts = isHeld ? command : getHomeCommand();
-    commandMillijoules += commandWatts * (timeMillis - commandMillis);
-    commandMillis = timeMillis;
-    if (watts == commandWatts) {
-      return;
-    }
-    if (minCommandWatts == maxCommandWatts) {
-      startRange(watts, lastSecond + 1);
-    }
-    if (Integer.signum(watts) != Integer.signum(commandWatts)) {
-      creditedJoules = 0;
-      maxCreditJoules = 0;
-      if (!continuesStep(commandWatts, watts)) {
-        failedSeconds = 0;
-        failedJoules = 0;
-      }
-    }
-    commandWatts = watts;
-    minCommandWatts = Math.min(minCommandWatts, watts);
-    maxCommandWatts = Math.max(maxCommandWatts, watts);
-    nextMinWatts = Math.min(nextMinWatts, watts);
-    nextMaxWatts = Math.max(nextMaxWatts, watts);
+    // Readings that are held up on the link describe seconds before this command.
+    long delaySeconds =
+        lastSecond == 0 ? 0 : Math.clamp((timeMillis - readingMillis) / 1000, 0, 60);
+    changeCommand(command, lastSecond + 1 + delaySeconds);
   }
 
   /** Notes that a reading follows a setpoint that is no longer known, and so shows no home. */
-  void recordUnknownCommand(long second, int joules) {
+  void recordUnknownCommand(int joules) {
     if (!isStandby(joules)) {
       minCommandWatts = Math.min(minCommandWatts, joules);
       maxCommandWatts = Math.max(maxCommandWatts, joules);
-      startRange(commandWatts, second);
+      startRange(lastSecond + 1);
     }
   }
 
@@ -172,98 +150,59 @@ final class ResponseMonitor {
     if (second == lastSecond) {
       return;
     }
-    long previousErrorWatts = (long) outputWatts - lastCommandWatts;
-    lastSecond = second - 1;
-    // A change that was not sent is a profile's, and holds for this reading's second.
-    recordCommand(command, commandMillis);
-    recordCommand(command, nowMillis);
+    boolean isFirst = lastSecond == 0;
+    if (second != lastSecond + 1) {
+      endRun();
+      // A clock that steps back, or a first reading, says nothing about the time that has passed.
+      long shiftSeconds = second < lastSecond || isFirst ? second - lastSecond - 1 : 0;
+      rangeSecond += shiftSeconds;
+      changeSecond += shiftSeconds;
+      stepSecond += shiftSeconds;
+      firstChangeSecond += shiftSeconds;
+    }
     lastSecond = second;
-    int watts = commandWatts;
-    long intervalMillis = nowMillis - readingMillis;
-    meanCommandWatts =
-        minCommandWatts == maxCommandWatts
-                || intervalMillis <= 0
-                || intervalMillis > MAX_READING_INTERVAL_MILLIS
-            ? watts
-            : Math.clamp(commandMillijoules / intervalMillis, minCommandWatts, maxCommandWatts);
-    commandMillijoules = 0;
     readingMillis = nowMillis;
+    // A change that was not sent is a profile's, and holds for this reading's second.
+    changeCommand(command, second);
 
-    if (watts != lastCommandWatts) {
-      beginChange(watts);
+    int previousJoules = lastJoules;
+    int previousMinWatts = minWatts;
+    int previousMaxWatts = maxWatts;
+    boolean endsRun = filterReading(joules, isSettled() && wasSettled);
+    if (isFirst) {
+      // The output may already be a response to the command, or be on its way to one.
+      motion = Motion.FOLLOWING;
+      isStepIsolated = false;
+      outputWatts = findNearestWatts(predictWatts());
+      updateStep(second);
+      isStepIsolated = false;
+    } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
+      updateMotion(endsRun);
     }
-    // A home may ask for any power, so only a battery that idles can be seen to ignore a release.
-    isAwaitingResponse &= isHeld || (hasHomePower() && watts == 0);
-    recordFailure(joules);
-    if (isAwaitingResponse) {
-      measureDeadTime(joules);
+    countFailure(joules, previousJoules, command, motion != Motion.FOLLOWING);
+    wasSettled = isSettled();
+    if (motion == Motion.FOLLOWING && !wasSettled) {
+      narrowRange(previousJoules);
     }
-    outputWatts = spreadMeterStep(joules);
-    meanErrorWatts += (int) (((long) outputWatts - watts - meanErrorWatts) / 4);
-    if (minCommandWatts != maxCommandWatts && !isAwaitingResponse) {
-      narrowRange(previousErrorWatts);
+    if (motion != Motion.FOLLOWING) {
+      steadyWatts = correctWatts(steadyWatts);
+    } else if (isHeld) {
+      // Unchanged bounds under an unchanged command are no news, and this saves two divisions.
+      if (!hasSettledGain
+          || !wasSettled
+          || minWatts != previousMinWatts
+          || maxWatts != previousMaxWatts) {
+        updateGain();
+      }
+    } else if (wasSettled) {
+      updateHome();
     }
-    steadyReadingCount =
-        Math.abs((long) joules - lastJoules) < MIN_WATTS ? Math.min(2, steadyReadingCount + 1) : 0;
-    lastJoules = joules;
-    recordLimit(joules);
-    wasSettled = minCommandWatts == maxCommandWatts;
-    wasServingHome = !isHeld && wasSettled;
-    if (wasServingHome) {
-      recordHomeReading(joules);
-    }
-    lastCommandWatts = commandWatts;
+    outputWatts = findNearestWatts(motion == Motion.FOLLOWING ? predictWatts() : steadyWatts);
+    updateLimit();
   }
 
-  /**
-   * Notes that the battery began a session with a setpoint of which it delivered nothing. Half of
-   * its time may have passed on another gateway.
-   */
   void recordEarlierFailure() {
-    hasEarlierFailure = true;
-    if (hasFailed()) {
-      failedLimits = PowerLimits.createFailed(Integer.signum(lastCommandWatts));
-      failedSecond = Long.MAX_VALUE;
-    }
-  }
-
-  /** Returns the directions in which the battery has proved not to follow, as power limits. */
-  byte getFailedLimits() {
-    return lastSecond - failedSecond < FAILURE_REPORT_SECONDS ? failedLimits : PowerLimits.NONE;
-  }
-
-  /** Returns whether a battery of unknown response time has had the time that most need. */
-  boolean isOverdue() {
-    return !isResponseMeasured
-        && !isAwaitingResponse
-        && lastSecond - stepSecond >= USUAL_RESPONSE_SECONDS;
-  }
-
-  /** Returns whether the output differs from the command by no more than an ordinary loss. */
-  boolean isNearCommand() {
-    return Math.abs((long) meanErrorWatts)
-        <= Math.abs((long) commandWatts) / 8
-            + (hasFineMeter ? 0 : RegionOutput.JOULES_PER_WATT_HOUR / 6);
-  }
-
-  /** Returns whether the output has not moved in the time that most batteries need. */
-  boolean isUnresponsive() {
-    long elapsedSeconds = lastSecond - stepSecond;
-    return isAwaitingResponse
-        && elapsedSeconds >= USUAL_RESPONSE_SECONDS
-        && (hasFineMeter
-            || elapsedSeconds * Math.abs((long) commandWatts - stepWatts) >= MAX_METER_STEP_JOULES);
-  }
-
-  /** Returns false once an unresponsive battery is far later than it has ever been. */
-  boolean mayStillRespond() {
-    return lastSecond - stepSecond
-        < Math.min(responseSeconds + USUAL_RESPONSE_SECONDS, MAX_RESPONSE_SECONDS);
-  }
-
-  /** Returns whether the battery is known to need more time than most. */
-  boolean isSlow() {
-    return isResponseMeasured && responseSeconds > 2 * USUAL_RESPONSE_SECONDS;
+    recordEarlierFailure(Integer.signum(commandWatts));
   }
 
   /** Returns whether the battery has failed, so that its output is no response to a command. */
@@ -271,225 +210,292 @@ final class ResponseMonitor {
     return (isHeld && commandWatts != 0) ? hasFailed() : ignoresCommands;
   }
 
-  /** Returns whether the battery has finished its response to a release, or to 0 W. */
-  boolean isAtRest() {
-    return (!isHeld || commandWatts == 0) && minCommandWatts == maxCommandWatts;
+  /** Returns whether the battery has finished its response to its command. */
+  boolean isSettled() {
+    return minCommandWatts == maxCommandWatts;
   }
 
-  /** Returns false if it only changes between its home power and 0 W, or to an unknown power. */
-  boolean hasPowerInRange() {
-    if (!isHeld && !hasHomePower()) {
-      return false;
-    }
-    return (isHeld && commandWatts != 0)
-        || minCommandWatts < Math.min(0, homeWatts)
-        || maxCommandWatts > Math.max(0, homeWatts);
-  }
-
-  /** Returns whether the battery has recently delivered far less than any of its commands. */
+  /** Returns whether the battery has recently delivered far less than its setpoint. */
   boolean isLimited() {
     return lastSecond < limitedUntilSecond;
   }
 
-  boolean hasHomePower() {
-    return homeReadingCount > 0;
-  }
-
-  /** Returns whether every reading has been a whole number of watt-hours. */
-  boolean hasCoarseMeter() {
-    return hasOutputReading && !hasFineMeter;
-  }
-
-  int getMaxResponseSeconds() {
-    return isAwaitingResponse
-        ? Math.clamp(
-            lastSecond - stepSecond + TOLERANCE_SECONDS, responseSeconds, MAX_RESPONSE_SECONDS)
-        : responseSeconds;
-  }
-
-  private void recordLimit(int joules) {
-    long sign = Integer.signum(commandWatts);
-    long leastWatts = sign * (sign > 0 ? minCommandWatts : maxCommandWatts);
-    boolean isShort =
-        isHeld
-            && hasFineMeter
-            && leastWatts >= MIN_WATTS
-            && 100 * sign * joules < LIMITED_PERCENT * leastWatts;
-    limitedReadingCount = isShort ? limitedReadingCount + 1 : 0;
-    if (limitedReadingCount > TOLERANCE_SECONDS) {
-      limitedUntilSecond = lastSecond + LIMIT_REPORT_SECONDS;
-      limitWatts = Math.abs((long) joules);
-    } else if (isHeld
-        && !isShort
-        && LIMITED_PERCENT * sign * joules > 100 * Math.max(MIN_WATTS, limitWatts)) {
-      limitedUntilSecond = 0;
+  /** Returns whether the output has not moved in the time that the battery should need. */
+  boolean isUnresponsive() {
+    if (motion != Motion.AWAITED) {
+      return motion == Motion.FIXED;
     }
+    long hiddenSeconds = computeHiddenSeconds();
+    return lastSecond - stepSecond
+        >= (isResponseMeasured
+            ? responseSeconds + hiddenSeconds
+            : Math.max(USUAL_RESPONSE_SECONDS, USUAL_RESPONSE_SECONDS / 2 + hiddenSeconds));
   }
 
-  private int getHomeCommand() {
-    return isStandby(homeWatts) ? 0 : homeWatts;
+  /** Returns for how long the steps of the meter may hide a response. */
+  private long computeHiddenSeconds() {
+    // From rest, the first step shows it. The factor allows for an inverter's loss.
+    return (isStandby(stepWatts) ? 1L : 2L)
+        * stepJoules
+        * 10
+        / 9
+        / Math.max(1, getStepDistanceWatts());
   }
 
-  private void recordHomeReading(int joules) {
-    homeReadingCount = Math.min(homeReadingCount + 1, HOME_READING_COUNT);
-    // Rounding away from the old value lets the mean reach 0 W.
-    long changeWatts = (long) joules - homeWatts;
-    homeWatts +=
-        (int)
-            (Long.signum(changeWatts)
-                * Math.ceilDiv(Math.abs(changeWatts), hasFineMeter ? 1 : homeReadingCount));
-    commandWatts = getHomeCommand();
-    minCommandWatts = commandWatts;
-    maxCommandWatts = commandWatts;
-  }
-
-  private void beginChange(int watts) {
-    boolean hasNewSign = Integer.signum(watts) != Integer.signum(lastCommandWatts);
-    // An inverter may take longer to start than to change its power. Asked for more, it may
-    // be at a limit, and never move.
-    boolean leavesHome = wasServingHome && lastCommandWatts != 0;
-    if (!isAwaitingResponse
-        && (leavesHome
-            || (steadyReadingCount == 2
-                && (hasNewSign || isReduction(watts) || !isResponseMeasured)))) {
-      isAwaitingResponse = true;
-      stepWatts = leavesHome ? homeWatts : lastJoules;
-      movedJoules = 0;
-      stepSecond = lastSecond;
-      isStepIsolated = wasSettled;
-    } else if (!isAwaitingResponse || (hasNewSign && !continuesStep(lastCommandWatts, watts))) {
-      stepSecond = lastSecond;
-      isStepIsolated = false;
+  /**
+   * Returns how many held batteries must be on time to show that an unresponsive one is not merely
+   * slow, as all of one vendor's may be together.
+   */
+  int countRequiredWitnesses() {
+    if (!isUnresponsive()) {
+      // A battery that is known to be slow is evidence that a late one is too.
+      return isSlow ? UNMEASURED_WITNESS_COUNT : 0;
     }
-  }
-
-  /** Returns whether the output exceeds a command, mostly because the command has fallen. */
-  private boolean isReduction(int watts) {
-    long sign = Integer.signum(watts);
-    long excessWatts = sign * ((long) lastJoules - watts);
-    return excessWatts > 0 && 2 * sign * ((long) lastCommandWatts - watts) >= excessWatts;
-  }
-
-  /** Returns whether both commands ask an output that has not moved to move the same way. */
-  private boolean continuesStep(int previousWatts, int watts) {
-    return isAwaitingResponse
-        && Integer.compare(previousWatts, stepWatts) == Integer.compare(watts, stepWatts);
-  }
-
-  private void measureDeadTime(int joules) {
-    long requiredWatts = (long) commandWatts - stepWatts;
-    long movedWatts = Long.signum(requiredWatts) * ((long) joules - stepWatts);
-    int elapsedSeconds = Math.clamp(lastSecond - stepSecond, 0, MAX_RESPONSE_SECONDS);
-    movedJoules += movedWatts - Math.max(MIN_WATTS, Math.abs(requiredWatts) / 8);
-    int noiseJoules = hasFineMeter || isStandby(stepWatts) ? 0 : RegionOutput.JOULES_PER_WATT_HOUR;
-    if (movedJoules >= noiseJoules
-        && Math.abs(requiredWatts) * 2 * TOLERANCE_SECONDS < noiseJoules) {
-      // The meter took too long to show so small a move.
-      isAwaitingResponse = false;
-    } else if (movedJoules >= noiseJoules) {
-      // Any other move may answer an older command, or be a step of the meter.
-      boolean mayShorten = isStepIsolated && (!isResponseMeasured || isStandby(stepWatts));
-      responseSeconds =
-          Math.clamp(
-              elapsedSeconds + TOLERANCE_SECONDS,
-              mayShorten ? 0 : responseSeconds,
-              MAX_RESPONSE_SECONDS);
-      isResponseMeasured |= isStepIsolated;
-      isAwaitingResponse = false;
-    } else {
-      movedJoules = Math.max(0, movedJoules);
-      // A move the other way answers an older command.
-      isAwaitingResponse =
-          Math.abs(requiredWatts) >= 2 * MIN_WATTS
-              && (!hasFineMeter || isStepIsolated || movedWatts > -2 * MIN_WATTS)
-              && !hasFailed();
+    if (motion == Motion.FIXED || hasExtraordinaryGain()) {
+      return 0;
     }
+    return isResponseMeasured ? MEASURED_WITNESS_COUNT : UNMEASURED_WITNESS_COUNT;
   }
 
-  /** Replaces the range once the response to the commands before the next one has ended. */
-  private void narrowRange(long previousErrorWatts) {
-    long elapsedSeconds = lastSecond - rangeSecond;
-    // A home's power is only assumed until then, and may have changed while its battery was held.
-    boolean mayServeHome = !isHeld && (commandWatts != 0 || !hasHomePower());
-    int waitSeconds =
-        mayServeHome && !isResponseMeasured ? USUAL_RESPONSE_SECONDS : responseSeconds;
-    if (elapsedSeconds >= 0 && elapsedSeconds < waitSeconds) {
+  int getSteadyWatts() {
+    return motion == Motion.FOLLOWING ? outputWatts : steadyWatts;
+  }
+
+  /** Returns whether the readings rule out every gain that an ordinary inverter has. */
+  boolean hasExtraordinaryGain() {
+    return maxGain < MIN_ORDINARY_GAIN || minGain > MAX_ORDINARY_GAIN;
+  }
+
+  /** Returns the output at which the battery will settle if it follows its command. */
+  long predictWatts() {
+    return isHeld ? (long) commandWatts * estimateGain() / GAIN_SCALE : homeWatts;
+  }
+
+  /** The gain is 1 if possible. The further that is outside the bounds, the nearer their middle. */
+  int estimateGain() {
+    int halfWidth = (maxGain - minGain) / 2;
+    if (maxGain < GAIN_SCALE) {
+      return maxGain - Math.min(halfWidth, GAIN_SCALE - maxGain);
+    }
+    return minGain > GAIN_SCALE ? minGain + Math.min(halfWidth, minGain - GAIN_SCALE) : GAIN_SCALE;
+  }
+
+  private void changeCommand(int command, long second) {
+    boolean wasHeld = isHeld;
+    isHeld = command != RELEASED;
+    int watts = isHeld ? command : isStandby(homeWatts) ? 0 : homeWatts;
+    if (watts == commandWatts && isHeld == wasHeld) {
       return;
     }
-    long progressWatts = Math.abs(previousErrorWatts) - Math.abs((long) outputWatts - commandWatts);
-    if (progressWatts > ((long) maxCommandWatts - minCommandWatts) / 64 + MIN_WATTS / 4
-        && elapsedSeconds < MAX_RESPONSE_SECONDS) {
-      if (nextMinWatts == nextMaxWatts) {
-        responseSeconds = Math.clamp(elapsedSeconds, responseSeconds, MAX_RESPONSE_SECONDS);
+    int previousWatts = commandWatts;
+    commandWatts = watts;
+    changeSecond = second;
+    if (Integer.signum(watts) != Integer.signum(previousWatts)
+        && (motion == Motion.FOLLOWING
+            || Integer.compare(previousWatts, stepWatts) != Integer.compare(watts, stepWatts))) {
+      resetFailureCount();
+    }
+    discardEscapedLoss(previousWatts);
+    updateStep(second);
+    if (isSettled()) {
+      startRange(second);
+    }
+    minCommandWatts = Math.min(minCommandWatts, watts);
+    maxCommandWatts = Math.max(maxCommandWatts, watts);
+    nextMinWatts = Math.min(nextMinWatts, watts);
+    nextMaxWatts = Math.max(nextMaxWatts, watts);
+  }
+
+  /** A large loss may be a limit, which a command below the output, or against it, escapes. */
+  private void discardEscapedLoss(int previousWatts) {
+    long sign = Integer.signum(previousWatts);
+    long deliveredWatts = sign * getSteadyWatts();
+    boolean escapes = !isHeld || sign * commandWatts <= Math.max(0, deliveredWatts);
+    if (escapes && hasExtraordinaryGain() && (maxGain < 1 || sign * commandWatts <= 0)) {
+      discardGain();
+    }
+    if (escapes && deliveredWatts > -MIN_WATTS && deliveredWatts < sign * previousWatts) {
+      motion = Motion.FOLLOWING;
+    }
+  }
+
+  /** Starts or ends the wait for a response. The range must not yet have the new command. */
+  private void updateStep(long second) {
+    if (motion == Motion.FIXED) {
+      return;
+    }
+    if (motion == Motion.FOLLOWING) {
+      // Small changes add up to a step, until one has shown the response time.
+      if (isResponseMeasured || isSettled() || !isStepIsolated) {
+        stepWatts = outputWatts;
+        isStepIsolated = isSettled();
+        firstChangeSecond = second;
+      }
+      steadyWatts = outputWatts;
+      stepSecond = second;
+    }
+    // Only a battery that idles can be seen to ignore a release.
+    boolean isOutputKnown = isHeld || (hasHomePower && commandWatts == 0);
+    motion =
+        isOutputKnown && getStepDistanceWatts() >= getMinStepWatts()
+            ? Motion.AWAITED
+            : Motion.FOLLOWING;
+  }
+
+  private long getStepDistanceWatts() {
+    return Math.abs(predictWatts() - stepWatts);
+  }
+
+  /** A smaller difference between a command and the output may be an ordinary loss. */
+  private long getMinStepWatts() {
+    return Math.max(2 * MIN_WATTS, Math.abs((long) commandWatts) / 8);
+  }
+
+  private void updateMotion(boolean endsRun) {
+    // Earlier commands may move the output by little, and a home may do so before its response.
+    long distanceWatts =
+        Math.max(MIN_WATTS, isStepIsolated ? getStepDistanceWatts() / 8 : Math.abs(stepWatts) / 32);
+    boolean hasMoved =
+        excludesWatts(stepWatts, distanceWatts)
+            || ((endsRun || isStandby(stepWatts))
+                && Math.abs((long) lastJoules - stepWatts) >= distanceWatts);
+    if (!hasMoved) {
+      int timeoutSeconds = Math.min(responseSeconds + USUAL_RESPONSE_SECONDS, MAX_RESPONSE_SECONDS);
+      if (motion == Motion.AWAITED
+          && lastSecond - stepSecond >= timeoutSeconds + computeHiddenSeconds()) {
+        motion = Motion.FIXED;
       }
       return;
     }
-    minCommandWatts = nextMinWatts;
-    maxCommandWatts = nextMaxWatts;
-    startRange(commandWatts, lastSecond);
+    if (motion == Motion.FIXED) {
+      discardGain();
+      minCommandWatts = Math.min(minCommandWatts, stepWatts);
+      maxCommandWatts = Math.max(maxCommandWatts, stepWatts);
+      startRange(lastSecond);
+    } else if (isStepIsolated || isResponseMeasured) {
+      // An inverter may take longer to start than to change its power.
+      boolean mayShorten = isStepIsolated && (!isResponseMeasured || isStandby(stepWatts));
+      responseSeconds =
+          Math.clamp(
+              lastSecond - firstChangeSecond + TOLERANCE_SECONDS,
+              mayShorten ? TOLERANCE_SECONDS : responseSeconds,
+              MAX_RESPONSE_SECONDS);
+      isResponseMeasured = true;
+      isSlow = lastSecond - stepSecond - computeHiddenSeconds() > 2 * USUAL_RESPONSE_SECONDS;
+    }
+    motion = Motion.FOLLOWING;
+    endRun();
   }
 
-  private void startRange(int watts, long second) {
-    nextMinWatts = watts;
-    nextMaxWatts = watts;
+  private void discardGain() {
+    minGain = -UNBOUNDED_GAIN;
+    maxGain = UNBOUNDED_GAIN;
+    hasSettledGain = false;
+  }
+
+  /** Replaces the range once the response to the commands before the next one has ended. */
+  private void narrowRange(int previousJoules) {
+    // A home's power is only assumed until then, and may have changed while its battery was held.
+    boolean mayServeHome = !isHeld && (commandWatts != 0 || !hasHomePower);
+    boolean isNearCommand = Math.abs(predictWatts() - outputWatts) < getMinStepWatts();
+    int waitSeconds =
+        !isResponseMeasured && (mayServeHome || isNearCommand)
+            ? USUAL_RESPONSE_SECONDS
+            : responseSeconds;
+    // A command that has lasted half of that time will soon be the whole range.
+    if (changeSecond >= rangeSecond && lastSecond - changeSecond > waitSeconds / 2) {
+      startRange(changeSecond);
+    }
+    long elapsedSeconds = lastSecond - rangeSecond;
+    if (elapsedSeconds < waitSeconds) {
+      return;
+    }
+    if (elapsedSeconds < responseSeconds + MAX_RESPONSE_SECONDS && isRamping(previousJoules)) {
+      return;
+    }
+    isStepIsolated = false;
+    minCommandWatts = nextMinWatts;
+    maxCommandWatts = nextMaxWatts;
+    startRange(lastSecond);
+    // A run may have begun during the response.
+    endRun();
+  }
+
+  /** Returns whether the output may still be on its way from a command before the next range. */
+  private boolean isRamping(int previousJoules) {
+    if (stepJoules != 0 && hasOutput) {
+      return runLength < STEP_METER_RUN_LENGTH;
+    }
+    long changeWatts = (long) lastJoules - previousJoules;
+    boolean isMoving =
+        runLength == 0 || Math.abs(changeWatts) > MIN_WATTS / 4 + Math.abs(previousJoules / 64);
+    // An output that turns, or has entered the next range, has reached a later command.
+    return isMoving
+        && (nextMinWatts == nextMaxWatts
+            || (changeWatts > 0 ? previousJoules < nextMinWatts : previousJoules > nextMaxWatts));
+  }
+
+  private void startRange(long second) {
+    nextMinWatts = commandWatts;
+    nextMaxWatts = commandWatts;
     rangeSecond = second;
   }
 
   /**
-   * A meter reads 0 J between its steps. Such seconds count as commanded, up to one step, and the
-   * next reading counts for as much less. The sum stays exact.
+   * Intersects the gain's bounds with those of the latest readings, which prevail in a conflict.
    */
-  private int spreadMeterStep(int joules) {
-    if (joules != 0) {
-      hasOutputReading = true;
-      hasFineMeter = hasFineMeter || joules % RegionOutput.JOULES_PER_WATT_HOUR != 0;
-      long watts = (long) joules - creditedJoules;
-      creditedJoules = 0;
-      maxCreditJoules =
-          Math.clamp((long) Integer.signum(commandWatts) * joules, 0, MAX_METER_STEP_JOULES);
-      return Math.clamp(watts, -Integer.MAX_VALUE, Integer.MAX_VALUE);
-    }
-    int previousJoules = creditedJoules;
-    creditedJoules =
-        Math.clamp((long) creditedJoules + commandWatts, -maxCreditJoules, maxCreditJoules);
-    return creditedJoules - previousJoules;
-  }
-
-  /**
-   * Counts readings with almost none of the command, far more than it, or no response to a stop.
-   */
-  private void recordFailure(int joules) {
-    long magnitude = isHeld ? Math.abs((long) commandWatts) : 0;
-    long sign = isHeld ? Integer.signum(commandWatts) : 0;
-    // One high reading may be the step of a meter.
-    boolean isFailing =
-        magnitude < MIN_WATTS
-            ? isAwaitingResponse && !isStandby(joules)
-            : 10 * sign * joules < magnitude
-                || Math.min(sign * joules, sign * lastJoules) > 2 * magnitude + 5 * MIN_WATTS;
-    failedSecond = Math.min(failedSecond, lastSecond);
-    if (!isFailing) {
-      failedSeconds = 0;
-      failedJoules = 0;
-      hasEarlierFailure &= !isHeld;
-      ignoresCommands &= magnitude < MIN_WATTS;
+  private void updateGain() {
+    boolean isExport = minCommandWatts >= MIN_WATTS;
+    if ((!isExport && maxCommandWatts > -MIN_WATTS) || (isSettled() && runLength == 0)) {
       return;
     }
-    failedSeconds++;
-    // Only a reading of 0 J can lie between two steps of a meter.
-    failedJoules += joules == 0 ? magnitude : MAX_METER_STEP_JOULES;
-    if (hasFailed()) {
-      ignoresCommands = true;
-      failedSecond = lastSecond;
-      failedLimits =
-          sign * joules < magnitude
-              ? PowerLimits.createFailed((int) sign)
-              : PowerLimits.FAILED_IN_BOTH_DIRECTIONS;
+    long leastCommandWatts = isExport ? minCommandWatts : -(long) maxCommandWatts;
+    long greatestCommandWatts = isExport ? maxCommandWatts : -(long) minCommandWatts;
+    int leastWatts = isExport ? minWatts : -maxWatts;
+    int greatestWatts = isExport ? maxWatts : -minWatts;
+    int newMinGain =
+        computeGain(leastWatts, leastWatts < 0 ? leastCommandWatts : greatestCommandWatts);
+    int newMaxGain =
+        computeGain(greatestWatts, greatestWatts < 0 ? greatestCommandWatts : leastCommandWatts);
+    boolean hasConflict = newMinGain > maxGain || newMaxGain < minGain;
+    // During a response, readings would narrow only one side, which moves the middle.
+    if (!hasConflict && !isSettled() && hasSettledGain) {
+      return;
     }
+    hasSettledGain = isSettled();
+    minGain = hasConflict ? newMinGain : Math.max(minGain, newMinGain);
+    maxGain = hasConflict ? newMaxGain : Math.min(maxGain, newMaxGain);
   }
 
-  private boolean hasFailed() {
-    return failedSeconds >= (hasEarlierFailure ? MAX_DEAD_TIME_SECONDS / 2 : MAX_RESPONSE_SECONDS)
-        && failedJoules >= MAX_METER_STEP_JOULES;
+  private static int computeGain(long watts, long setpointWatts) {
+    return Math.clamp(GAIN_SCALE * watts / setpointWatts, -UNBOUNDED_GAIN, UNBOUNDED_GAIN);
+  }
+
+  private void updateHome() {
+    boolean isPrecise = stepJoules == 0 || runLength >= STEP_METER_RUN_LENGTH;
+    if (!isPrecise && !hasHomePower) {
+      hasHomePower = !hasOutput;
+    } else if (stepJoules == 0 && !hasHomePower) {
+      homeWatts = lastJoules;
+    } else {
+      homeWatts = isPrecise && stepJoules != 0 ? getMiddleWatts() : correctWatts(homeWatts);
+    }
+    hasHomePower |= isPrecise;
+    commandWatts = isStandby(homeWatts) ? 0 : homeWatts;
+    minCommandWatts = commandWatts;
+    maxCommandWatts = commandWatts;
+  }
+
+  private void updateLimit() {
+    if (!isHeld) {
+      return;
+    }
+    long sign = Integer.signum(commandWatts);
+    if (isUnresponsive() || (maxGain < LIMITED_GAIN && sign != 0)) {
+      limitedUntilSecond = lastSecond + LIMIT_REPORT_SECONDS;
+      limitWatts = Math.clamp(sign * getSteadyWatts(), MIN_WATTS, Integer.MAX_VALUE);
+    } else if (LIMITED_GAIN * sign * outputWatts > (long) GAIN_SCALE * limitWatts) {
+      limitedUntilSecond = 0;
+    }
   }
 }

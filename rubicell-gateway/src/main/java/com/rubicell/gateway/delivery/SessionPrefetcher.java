@@ -15,7 +15,7 @@ public final class SessionPrefetcher {
         + session.state.getServedIndex()
         + session.state.sent.getSetpointIndex()
         + session.monitor.outputWatts
-        + session.monitor.getFailedLimits()
+        + session.monitor.lastJoules
         + (session.identity.hasConflict(0) ? 1 : 0)
         + table.statusDeadlinesMillis[session.row]
         + table.states[session.row];

@@ -64,12 +64,12 @@ class ResponseMonitorTest {
   }
 
   @Test
-  void averagesTheCommandsBetweenTwoReadings() {
+  void keepsACommandBetweenTwoReadingsInItsRange() {
     recordReadings(3, 1_000, 1_000);
     monitor.recordCommand(5_000, second * 1000 + 250);
     monitor.recordCommand(1_000, second * 1000 + 750);
     recordReadings(1, 3_000, 1_000);
-    assertEquals(3_000, monitor.meanCommandWatts);
+    assertEquals(1_000, (double) monitor.predictWatts(), 10);
     assertTrue(monitor.maxCommandWatts >= 5_000);
   }
 

@@ -1,106 +1,116 @@
 package com.rubicell.dispatch.delivery.message;
 
 /**
- * Sums over a region's batteries, from the latest reading of each. Export is positive.
+ * Sums over a region's batteries. The first two describe their present output, and the others the
+ * output at which they will settle under their present commands. Export is positive.
  *
  * @param deliveredWatts the output of those whose reading names an instruction. A battery without a
  *     recent reading is assumed to deliver what it has confirmed.
  * @param uninstructedWatts the output of those whose reading names none
+ * @param commandWatts the setpoints of those that have a recent reading and have not failed
+ * @param failedCommandWatts the magnitudes of the setpoints that failed ones still have
+ * @param scaled those whose output is in proportion to their setpoint, with an extraordinary gain
+ * @param fixed those whose output does not depend on their setpoint
+ * @param late those whose output has not moved in time, but may still do so
+ * @param requiredWitnessCount the number of held batteries from which the late ones count as fixed
  */
 public record RegionOutput(
     long deliveredWatts,
     long uninstructedWatts,
+    long commandWatts,
+    long failedCommandWatts,
     Homes homes,
-    Unresponsive unresponsive,
-    Response response) {
-  public static final int JOULES_PER_WATT_HOUR = 3_600;
+    Gain gain,
+    Deviation scaled,
+    Deviation fixed,
+    Deviation late,
+    int requiredWitnessCount) {
+  /** A gain is an output divided by its setpoint, in units of 1 / {@code GAIN_SCALE}. */
+  public static final int GAIN_SCALE = 1 << 16;
+
+  /** Inverters have a gain in this range at any power. Another is a limit or a fault. */
+  public static final int MIN_ORDINARY_GAIN = GAIN_SCALE * 90 / 100;
+
+  public static final int MAX_ORDINARY_GAIN = GAIN_SCALE * 105 / 100;
+
+  /** An output beyond this range of gains is taken as fixed. It also bounds the trim. */
+  public static final int MIN_GAIN = GAIN_SCALE * 2 / 5;
+
+  public static final int MAX_GAIN = GAIN_SCALE * 2;
+
   public static final RegionOutput ZERO = ofDelivered(0);
 
   /**
-   * Sums of the output that no setpoint asks for. A battery's home power is its output when it was
-   * last released.
+   * A battery's home power is its output when it was last released.
    *
-   * @param releasedWatts the output of the released batteries, and of those at rest at 0 W. One
-   *     that still responds to its release counts with its home power.
-   * @param heldCount the batteries that are kept from serving their homes
-   * @param displacedWatts the sum of their home powers
-   * @param unknownCount those of them whose home power is unknown
+   * @param releasedWatts the home powers of the released batteries, and the output of failed ones
+   * @param heldCount the batteries that are held, or whose home power is unknown
    * @param knownWatts the sum of all known home powers, of held and released batteries
    * @param knownCount the batteries in that sum
    */
-  public record Homes(
-      long releasedWatts,
-      int heldCount,
-      long displacedWatts,
-      int unknownCount,
-      long knownWatts,
-      int knownCount) {
-    static final Homes ZERO = new Homes(0, 0, 0, 0, 0, 0);
+  public record Homes(long releasedWatts, int heldCount, long knownWatts, int knownCount) {
+    static final Homes ZERO = new Homes(0, 0, 0, 0);
 
     Homes add(Homes other, int sign) {
       return new Homes(
           releasedWatts + sign * other.releasedWatts,
           heldCount + sign * other.heldCount,
-          displacedWatts + sign * other.displacedWatts,
-          unknownCount + sign * other.unknownCount,
           knownWatts + sign * other.knownWatts,
           knownCount + sign * other.knownCount);
     }
   }
 
   /**
-   * Sums over the batteries whose output has not moved in the time that most need, and that are not
-   * yet reported as failed.
+   * Sums over the batteries whose gain is measured and ordinary.
+   *
+   * @param weightWatts the magnitudes of their setpoints, each reduced by its gain's uncertainty
+   * @param outputWatts each weight times its gain
+   * @param errorWatts each weight times the greatest error of its gain
    */
-  public record Unresponsive(long commandWatts, long outputWatts) {
-    static final Unresponsive ZERO = new Unresponsive(0, 0);
+  public record Gain(long weightWatts, long outputWatts, long errorWatts, int batteryCount) {
+    static final Gain ZERO = new Gain(0, 0, 0, 0);
 
-    Unresponsive add(Unresponsive other, int sign) {
-      return new Unresponsive(
-          commandWatts + sign * other.commandWatts, outputWatts + sign * other.outputWatts);
+    Gain add(Gain other, int sign) {
+      return new Gain(
+          weightWatts + sign * other.weightWatts,
+          outputWatts + sign * other.outputWatts,
+          errorWatts + sign * other.errorWatts,
+          batteryCount + sign * other.batteryCount);
     }
   }
 
   /**
-   * Sums over the other batteries that have a recent reading, and follow a setpoint or still
-   * respond to one.
+   * Sums over batteries that do not follow with an ordinary gain.
    *
-   * @param minCommandWatts with the next component, the range of the commands that the output may
-   *     be a response to
-   * @param overdueWatts the width of the ranges of batteries that are late, but may still respond.
-   *     It includes unresponsive ones. They are not in the region's range.
-   * @param lateCount those batteries, and the ones that are known to respond late
-   * @param coarseMeterCount those whose meters count whole watt-hours
-   * @param responseJoules the width of each battery's range, times the seconds that it needs to
-   *     respond
+   * @param outputWatts the output that is a response to their setpoints
+   * @param stuckWatts the output that no setpoint asks for
    */
-  public record Response(
-      long commandWatts,
-      long outputWatts,
-      long minCommandWatts,
-      long maxCommandWatts,
-      long overdueWatts,
-      int lateCount,
-      int coarseMeterCount,
-      long responseJoules) {
-    static final Response ZERO = new Response(0, 0, 0, 0, 0, 0, 0, 0);
+  public record Deviation(long commandWatts, long outputWatts, long stuckWatts, int batteryCount) {
+    public static final Deviation ZERO = new Deviation(0, 0, 0, 0);
 
-    Response add(Response other, int sign) {
-      return new Response(
+    public Deviation add(Deviation other, int sign) {
+      return new Deviation(
           commandWatts + sign * other.commandWatts,
           outputWatts + sign * other.outputWatts,
-          minCommandWatts + sign * other.minCommandWatts,
-          maxCommandWatts + sign * other.maxCommandWatts,
-          overdueWatts + sign * other.overdueWatts,
-          lateCount + sign * other.lateCount,
-          coarseMeterCount + sign * other.coarseMeterCount,
-          responseJoules + sign * other.responseJoules);
+          stuckWatts + sign * other.stuckWatts,
+          batteryCount + sign * other.batteryCount);
     }
   }
 
   /** Returns sums that are all 0, except {@code deliveredWatts}. */
   public static RegionOutput ofDelivered(long deliveredWatts) {
-    return new RegionOutput(deliveredWatts, 0, Homes.ZERO, Unresponsive.ZERO, Response.ZERO);
+    Deviation none = Deviation.ZERO;
+    return new RegionOutput(deliveredWatts, 0, 0, 0, Homes.ZERO, Gain.ZERO, none, none, none, 0);
+  }
+
+  /** Returns the fixed batteries, with the late ones if enough others are on time. */
+  public Deviation sumUnresponsive() {
+    return requiredWitnessCount <= homes.heldCount() ? fixed.add(late, 1) : fixed;
+  }
+
+  /** Returns the output that no setpoint asks for. */
+  public long sumReleasedWatts() {
+    return homes.releasedWatts() + sumUnresponsive().stuckWatts();
   }
 
   public RegionOutput add(RegionOutput other) {
@@ -115,8 +125,13 @@ public record RegionOutput(
     return new RegionOutput(
         deliveredWatts + sign * other.deliveredWatts,
         uninstructedWatts + sign * other.uninstructedWatts,
+        commandWatts + sign * other.commandWatts,
+        failedCommandWatts + sign * other.failedCommandWatts,
         homes.add(other.homes, sign),
-        unresponsive.add(other.unresponsive, sign),
-        response.add(other.response, sign));
+        gain.add(other.gain, sign),
+        scaled.add(other.scaled, sign),
+        fixed.add(other.fixed, sign),
+        late.add(other.late, sign),
+        requiredWitnessCount + sign * other.requiredWitnessCount);
   }
 }

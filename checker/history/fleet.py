@@ -5,6 +5,7 @@ import gc
 import math
 import pickle
 import random
+import ssl
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -23,7 +24,7 @@ from .records import (
     Setpoint,
     get_time,
 )
-from .transports import HOST, LinkProfile, MqttConnection, create_tls_context
+from .transports import HOST, LinkProfile, MqttConnection, create_tls_context, open_fragmenting_socket
 
 REGION_WEIGHTS = {"north": 30, "south": 16, "east": 10, "west": 8, "steady": 8, "ramp": 6, "isle": 3}
 REGION_WEIGHTS |= {"booked-a": 12, "booked-b": 8, "booked-c": 5, "calm-a": 12, "calm-b": 8, "calm-c": 8}
@@ -360,6 +361,9 @@ class FleetClient:
         self.batteries = [Battery(enrolment, history, self.generator) for enrolment in enrolments]
         self.is_hub = bool(enrolments[0].hub_id)
         self.context = create_tls_context(credentials_directory)
+        self.transport_generator = random.Random(f"{plan.seed}-{credentials_directory.name}-transport")
+        if self.transport_generator.random() < 0.2:
+            self.context.maximum_version = ssl.TLSVersion.TLSv1_2
         self.ports = self.generator.sample(
             plan.gateway_ports, len(plan.gateway_ports)
         )  # ports[0] is the usual gateway.
@@ -378,7 +382,11 @@ class FleetClient:
         try:
             async with asyncio.timeout(6):
                 loop = asyncio.get_running_loop()
-                await loop.create_connection(lambda: session, HOST, self.ports[port_index], ssl=self.context)
+                if self.transport_generator.random() < 0.25:
+                    relayed = await open_fragmenting_socket(self.ports[port_index], self.transport_generator)
+                    await loop.create_connection(lambda: session, sock=relayed, ssl=self.context, server_hostname=HOST)
+                else:
+                    await loop.create_connection(lambda: session, HOST, self.ports[port_index], ssl=self.context)
                 await session.setup_finished.wait()
         except OSError:
             session.close_connection()

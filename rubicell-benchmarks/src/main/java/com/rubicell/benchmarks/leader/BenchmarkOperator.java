@@ -1,5 +1,12 @@
 package com.rubicell.benchmarks.leader;
 
+import com.rubicell.loadtest.workload.Workload;
+import com.rubicell.dispatch.request.InstructionTiming;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntFunction;
+import java.util.Objects;
+import java.util.Locale;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
@@ -25,14 +32,26 @@ import java.util.function.ToLongFunction;
 final class BenchmarkOperator {
   private static final int ANSWER_TIMEOUT_SECONDS = 10;
 
-  private record Answer(long offsetMillis, String outcome, long ackMillis, long commitMillis) {}
+  private static final InstructionTiming NO_TIMING =
+      new InstructionTiming(0, 0, 0, 0, Optional.empty());
+
+  private record Answer(
+      ScheduledInstruction instruction, String outcome, long ackMillis, InstructionTiming timing) {
+    int getSecond() {
+      return (int) (instruction.offsetMillis() / 1000);
+    }
+  }
 
   private final List<ScheduledInstruction> instructions;
   private final Consumer<NodeId> leaderListener;
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+  private final Map<String, Integer> extraCountByOutcome = new ConcurrentSkipListMap<>();
   private final CountDownLatch pendingAnswers;
   private final AtomicInteger leaderChangeCount = new AtomicInteger();
   private volatile NodeId leader;
+  private @Nullable Environment environment;
+  private @Nullable DispatchClient client;
+  private int extraCount;
 
   BenchmarkOperator(
       NodeId firstLeader,
@@ -46,6 +65,7 @@ final class BenchmarkOperator {
 
   void scheduleRequests(NodeContext context, long startNanos) {
     Environment environment = context.getEnvironment();
+    this.environment = environment;
     var leaderTracker = new LeaderTracker(environment, context.getSettings());
     leaderTracker.track(
         JournalIds.DISPATCH,
@@ -55,6 +75,7 @@ final class BenchmarkOperator {
           leaderListener.accept(newLeader);
         });
     var client = new DispatchClient(environment, context.getSettings(), leaderTracker);
+    this.client = client;
     environment.scheduleRepeating(
         TimeUnit.SECONDS.toNanos(1),
         () ->
@@ -77,6 +98,42 @@ final class BenchmarkOperator {
     }
   }
 
+  /** Starts {@code load}, which lasts until the process ends. Any thread may call it. */
+  void startExtraLoad(ExtraLoad load, Workload workload) {
+    List<String> regionIds = workload.listRegionIds();
+    IntFunction<ScheduledInstruction> factory =
+        number -> load.createInstruction(number, regionIds, workload.fleet().size());
+    long intervalNanos = load.getIntervalNanos(regionIds.size());
+    Environment node = Objects.requireNonNull(environment);
+    if (intervalNanos > 0) {
+      node.scheduleRepeating(intervalNanos, () -> submitExtra(factory, /* repeats= */ false));
+    } else {
+      for (int i = 0; i < ExtraLoad.FLOOD_REQUEST_COUNT; i++) {
+        node.execute(() -> submitExtra(factory, /* repeats= */ true));
+      }
+    }
+  }
+
+  private void submitExtra(IntFunction<ScheduledInstruction> factory, boolean repeats) {
+    Environment node = Objects.requireNonNull(environment);
+    Objects.requireNonNull(client)
+        .submitInstruction(
+            new DispatchRequest.Submit(
+                "extra",
+                factory.apply(extraCount++).createRequest(node.getWallClockMillis()),
+                Optional.empty()),
+            outcome -> {
+              extraCountByOutcome.merge(describeOutcome(outcome), 1, Integer::sum);
+              if (repeats) {
+                node.schedule(TimeUnit.MILLISECONDS.toNanos(1), () -> submitExtra(factory, true));
+              }
+            });
+  }
+
+  String describeExtraAnswers() {
+    return extraCountByOutcome.toString();
+  }
+
   NodeId getLeader() {
     return leader;
   }
@@ -96,15 +153,26 @@ final class BenchmarkOperator {
   String describeAnswers(int startSecond, int endSecond) {
     List<Answer> selected =
         answers.stream()
-            .filter(answer -> answer.offsetMillis() / 1000 >= startSecond)
-            .filter(answer -> answer.offsetMillis() / 1000 < endSecond)
+            .filter(answer -> answer.getSecond() >= startSecond && answer.getSecond() < endSecond)
             .toList();
     Map<String, Integer> countByOutcome = new TreeMap<>();
     selected.forEach(answer -> countByOutcome.merge(answer.outcome(), 1, Integer::sum));
     return "ack_ms="
         + formatPercentiles(selected, Answer::ackMillis)
+        + " fleet_wide_ack_ms="
+        + formatPercentiles(
+            selected.stream().filter(answer -> answer.instruction().regionIds().isEmpty()).toList(),
+            Answer::ackMillis)
+        + " outside_ms="
+        + formatPercentiles(selected, answer -> answer.ackMillis() - answer.timing().sumMicros() / 1000)
+        + " queue_ms="
+        + formatPercentiles(selected, answer -> answer.timing().queueMicros() / 1000)
+        + " split_ms="
+        + formatPercentiles(selected, answer -> answer.timing().splitMicros() / 1000)
         + " commit_ms="
-        + formatPercentiles(selected, Answer::commitMillis)
+        + formatPercentiles(selected, answer -> answer.timing().commitMicros() / 1000)
+        + " barrier_ms="
+        + formatPercentiles(selected, answer -> answer.timing().barrierMicros() / 1000)
         + " over_500="
         + selected.stream().filter(answer -> answer.ackMillis() > 500).count()
         + " "
@@ -113,18 +181,17 @@ final class BenchmarkOperator {
 
   private static Answer createAnswer(
       ScheduledInstruction instruction, DispatchReply.Outcome outcome, long dueNanos) {
-    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - dueNanos);
-    return outcome instanceof DispatchReply.Accepted accepted
-        ? new Answer(
-            instruction.offsetMillis(),
-            "accepted",
-            millis,
-            millis - accepted.barrierWaitMicros() / 1000)
-        : new Answer(
-            instruction.offsetMillis(),
-            outcome.toString().replaceAll("(?s)(\\w+)\\[(?:.*?reason=(\\w+))?.*", "$1:$2"),
-            millis,
-            millis);
+    return new Answer(
+        instruction,
+        describeOutcome(outcome),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - dueNanos),
+        outcome instanceof DispatchReply.Accepted accepted ? accepted.timing() : NO_TIMING);
+  }
+
+  private static String describeOutcome(DispatchReply.Outcome outcome) {
+    return outcome instanceof DispatchReply.Refused refused
+        ? refused.reason().getLabel()
+        : outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT);
   }
 
   /** Formats the median, the 99th percentile and the maximum. */

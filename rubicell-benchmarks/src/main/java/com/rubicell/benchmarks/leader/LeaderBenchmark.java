@@ -95,6 +95,11 @@ public final class LeaderBenchmark implements Callable<Integer> {
   @Option(names = "--pause-leader", description = "Stop the leader for 2 s, 2 s after the fault.")
   private boolean pausesLeader;
 
+  @Option(
+      names = "--extra-load",
+      description = "What another identity sends from --fault-at-s on: ${COMPLETION-CANDIDATES}.")
+  private Optional<ExtraLoad> extraLoad = Optional.empty();
+
   @Option(names = "--fault-at-s", description = "Time of the loss, from the start of the load.")
   private int faultSecond = 20;
 
@@ -236,6 +241,9 @@ public final class LeaderBenchmark implements Callable<Integer> {
       TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(second) - System.nanoTime());
       rows.add(sampler.sampleLoad(operator.getLeader()) + " " + gateways.sampleState());
       injectFaults(cluster, second, operator.getLeader(), gateways);
+      if (second == faultSecond) {
+        extraLoad.ifPresent(load -> operator.startExtraLoad(load, workload));
+      }
     }
     int unansweredCount = operator.awaitAnswers();
     for (int second = 0; second < endSecond; second++) {
@@ -258,7 +266,7 @@ public final class LeaderBenchmark implements Callable<Integer> {
           operator.describeAnswers(boundaries[i], phaseEndSecond));
     }
     System.out.println(
-        "# unanswered=" + unansweredCount + " leader_changes=" + operator.getLeaderChangeCount());
+        "# unanswered=" + unansweredCount + " leader_changes=" + operator.getLeaderChangeCount() + " extra=" + operator.describeExtraAnswers());
   }
 
   /** Keeps the other processes off the leader's CPUs, as if it had its own host. */

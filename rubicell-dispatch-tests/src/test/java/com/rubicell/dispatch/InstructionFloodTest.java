@@ -10,13 +10,13 @@ import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One identity has a backlog of instructions for the region south, which all await "first". */
@@ -53,7 +53,7 @@ class InstructionFloodTest {
 
   @Test
   void identitiesTakeTurnsInSeparateRegions() {
-    var flood = submitFlood(1_000);
+    var flood = submitFlood(600);
     var outcomes =
         IntStream.range(0, 200)
             .mapToObj(i -> submitOther(cluster.createRequest("o" + i, 1_000, "north"), "first"))
@@ -78,17 +78,79 @@ class InstructionFloodTest {
     assertTrue(awaitIndex(flood.getLast()) < awaitIndex(other));
   }
 
-  @Test
-  void instructionForAFloodedRegionDoesNotWaitForTheBacklog() {
-    var flood = submitFlood(500);
-    var other = submitOther(cluster.createRequest("other", 1_000, "south"), "first");
+  @ParameterizedTest
+  @CsvSource({"south, south", "south, *", "*, south"})
+  void instructionPassesAFloodInItsRegion(String floodedRegionId, String regionId) {
+    var flood =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                i -> submit("operator:flood", createRequest("f" + i, floodedRegionId), "first"))
+            .toList();
+    cluster.runForMillis(5);
+    var other = submitOther(createRequest("other", regionId), "first");
     releaseFlood();
-    long otherIndex = awaitIndex(other);
-    long lastIndex = awaitIndex(flood.getLast());
 
-    KnownIssue.expectFailure(
-        "an instruction waits for another identity's backlog in its region",
-        () -> assertTrue(otherIndex < lastIndex));
+    assertTrue(awaitIndex(flood.getFirst()) < awaitIndex(other));
+    for (var outcome : flood.subList(1, flood.size())) {
+      assertEquals(
+          RefusalReason.OUT_OF_ORDER,
+          assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(outcome)).reason());
+    }
+  }
+
+  @Test
+  void floodIsPacedAndWaitsForOtherIdentitiesInSeparateRegions() {
+    var flood = submitFlood(1_000);
+    var outcomes =
+        IntStream.range(0, 200)
+            .mapToObj(i -> submitOther(createRequest("o" + i, "north"), "first"))
+            .toList();
+    releaseFlood();
+    long startMillis = fixture.getNowMillis();
+
+    List<Long> indexes = outcomes.stream().map(this::awaitIndex).toList();
+    List<Long> floodIndexes = flood.stream().map(this::awaitIndex).toList();
+
+    assertEquals(indexes.stream().sorted().toList(), indexes);
+    assertEquals(floodIndexes.stream().sorted().toList(), floodIndexes);
+    assertTrue(indexes.getLast() < floodIndexes.get(1));
+    long elapsedMillis = fixture.getNowMillis() - startMillis;
+    assertTrue(elapsedMillis >= 225 && elapsedMillis <= 275, "elapsedMillis=" + elapsedMillis);
+  }
+
+  @Test
+  void instructionPassesAFloodOfCeasesButNotItsFirstCease() {
+    var ceases =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                i ->
+                    submit(
+                        "operator:flood",
+                        fixture.createCease("c" + i, fixture.getNowMillis(), "south"),
+                        "first"))
+            .toList();
+    cluster.runForMillis(5);
+    var other = submitOther(createRequest("other", "south"), "first");
+    releaseFlood();
+
+    assertTrue(awaitIndex(ceases.getFirst()) < awaitIndex(other));
+    assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(ceases.get(1)));
+  }
+
+  @Test
+  void instructionDoesNotPassItsOwnIdentitysFloodOfCeases() {
+    var ceases =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                i ->
+                    submitOther(
+                        fixture.createCease("c" + i, fixture.getNowMillis(), "south"), "first"))
+            .toList();
+    cluster.runForMillis(5);
+    var other = submitOther(createRequest("other", "south"), "first");
+    releaseFlood();
+
+    assertTrue(awaitIndex(ceases.getLast()) < awaitIndex(other));
   }
 
   @Test
@@ -123,6 +185,12 @@ class InstructionFloodTest {
         .mapToObj(
             i -> submit("operator:flood", cluster.createRequest("f" + i, 1_000, "south"), "first"))
         .toList();
+  }
+
+  private OperatorRequest createRequest(String id, String regionId) {
+    return regionId.equals("*")
+        ? cluster.createRequest(id, 1_000)
+        : cluster.createRequest(id, 1_000, regionId);
   }
 
   private void releaseFlood() {

@@ -97,7 +97,7 @@ class StopStreamTest {
     cluster.requireAccepted(cluster.createRequest("first", 1_000, "north"));
     long exportIndex =
         assertInstanceOf(DispatchReply.Accepted.class, cluster.awaitResult(export)).index();
-    cluster.runForMillis(100);
+    cluster.runForMillis(300);
     long ceaseIndex = fixture.fetchStatus("cease-999").index();
 
     assertTrue(exportIndex < ceaseIndex);

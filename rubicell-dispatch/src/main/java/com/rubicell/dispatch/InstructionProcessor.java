@@ -28,12 +28,14 @@ import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.Overtake;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,8 +60,8 @@ public final class InstructionProcessor {
   private static final long PREDECESSOR_CACHE_NANOS = 1_000_000_000;
 
   /** The work of one decision. */
-  record Cost(long setpointCount, long projectedLevelCount) {
-    static final Cost ZERO = new Cost(0, 0);
+  record Cost(long setpointCount, long projectedLevelCount, long elapsedNanos) {
+    static final Cost ZERO = new Cost(0, 0, 0);
   }
 
   /** When a submission arrived, and when its decision started and ended. */
@@ -130,6 +132,7 @@ public final class InstructionProcessor {
     if (!item.isBooking(timeMillis) || hasEntry(item.getId())) {
       return Optional.empty();
     }
+    long startNanos = log.getMonotonicNanos();
     var decision =
         new InstructionDecision(
             context, submission, submission.instruction().computeDigest(), timeMillis);
@@ -137,7 +140,7 @@ public final class InstructionProcessor {
     if (snapshot.isEmpty()) {
       return Optional.empty();
     }
-    var cost = new Cost(0, decision.countProjectionSteps());
+    var cost = new Cost(0, decision.countProjectionSteps(), log.getMonotonicNanos() - startNanos);
     ParallelLoop loop = context.splitter().getParallelLoop();
     log.computeInBackground(
         () -> snapshot.get().divideProfile(loop),
@@ -174,12 +177,11 @@ public final class InstructionProcessor {
       DispatchEntry entry = decision.createEntry(item.getDivision());
       index = appendDecision(submission, passedIds, entry, timeMillis);
       isDecidedByPredecessorId.replace(instructionId, true);
-      long setpointCount =
-          entry
-              .findInstruction()
-              .map(InstructionProcessor::countSetpoints)
-              .orElse(state.getFleet().getBatteryCount() / 4L);
-      cost = new Cost(setpointCount, decision.countProjectionSteps());
+      cost =
+          new Cost(
+              countSetpoints(entry),
+              decision.countProjectionSteps(),
+              log.getMonotonicNanos() - startNanos);
     }
     var times = new DecisionTimes(item.getArrivalNanos(), startNanos, log.getMonotonicNanos());
     log.awaitApplied(
@@ -266,8 +268,12 @@ public final class InstructionProcessor {
     }
   }
 
-  private static long countSetpoints(Instruction instruction) {
-    return instruction.regions().stream()
+  private static long countSetpoints(DispatchEntry entry) {
+    List<RegionSplit> splits =
+        entry instanceof Cancellation cancellation
+            ? cancellation.stops()
+            : entry.findInstruction().map(Instruction::regions).orElse(List.of());
+    return splits.stream()
         .flatMap(split -> split.columns().stream())
         .mapToLong(IntColumn::countValues)
         .sum();

@@ -148,9 +148,8 @@ public final class LeaderLog {
     }
   }
 
-  /** Runs {@code task} once all but {@code maxLag} of the entries committed by now are applied. */
-  void awaitApplyLag(int maxLag, Runnable task) {
-    awaitApplied(journal.getStatus().commitIndex() - maxLag, task);
+  long getCommitIndex() {
+    return journal.getStatus().commitIndex();
   }
 
   /**

@@ -14,6 +14,7 @@ final class QueuedSubmission {
   private final BooleanSupplier precondition;
   private final Consumer<DispatchReply> responder;
   private final long arrivalNanos;
+  private final long setpointCount;
   private boolean isProcessed;
   private Optional<BookingDivision> division = Optional.empty();
 
@@ -22,7 +23,9 @@ final class QueuedSubmission {
       Submit submission,
       BooleanSupplier precondition,
       Consumer<DispatchReply> responder,
-      long arrivalNanos) {
+      long arrivalNanos,
+      long setpointCount) {
+    this.setpointCount = setpointCount;
     this.arrivalNanos = arrivalNanos;
     this.submission = submission;
     this.precondition = precondition;
@@ -35,6 +38,11 @@ final class QueuedSubmission {
 
   long getArrivalNanos() {
     return arrivalNanos;
+  }
+
+  /** See {@link SetpointBudget#estimateSetpointCount}. */
+  long getSetpointCount() {
+    return setpointCount;
   }
 
   String getId() {

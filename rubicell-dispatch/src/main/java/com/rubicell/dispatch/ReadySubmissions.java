@@ -2,66 +2,103 @@ package com.rubicell.dispatch;
 
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The submissions that await no predecessor, in the order in which they will be decided. */
 final class ReadySubmissions {
   private final ArrayDeque<QueuedSubmission> items = new ArrayDeque<>();
   private final Set<String> ids = new LinkedHashSet<>();
+  private final FloodControl floods;
 
   private record RankedItem(int rank, QueuedSubmission item) {}
 
+  /** The regions of some requests. A cancellation names none. */
+  private static final class RegionSet {
+    private final Set<String> regionIds = new LinkedHashSet<>();
+    private boolean hasWholeFleet;
+
+    void addRegions(OperatorRequest request) {
+      if (request instanceof InstructionRequest instruction) {
+        hasWholeFleet |= instruction.regionIds().isEmpty();
+        regionIds.addAll(instruction.regionIds());
+      }
+    }
+
+    boolean intersects(OperatorRequest request) {
+      return request instanceof InstructionRequest instruction
+          && (hasWholeFleet
+              || (instruction.regionIds().isEmpty()
+                  ? !regionIds.isEmpty()
+                  : !Collections.disjoint(regionIds, instruction.regionIds())));
+    }
+  }
+
+  ReadySubmissions(FloodControl floods) {
+    this.floods = floods;
+  }
+
   void addItem(QueuedSubmission item) {
+    floods.addItem(item);
     items.add(item);
     ids.add(item.getId());
   }
 
   void removeItem(QueuedSubmission item) {
+    floods.removeItem(item);
     items.remove(item);
     ids.remove(item.getId());
     item.markProcessed();
   }
 
-  QueuedSubmission getFirst() {
-    return items.getFirst();
+  /**
+   * Returns the item to decide now, if any.
+   *
+   * @param isDeferred whether an item must wait for another reason than its position
+   */
+  Optional<QueuedSubmission> findNextItem(Predicate<QueuedSubmission> isDeferred) {
+    Optional<QueuedSubmission> item =
+        floods.hasOnlyFloods()
+            ? Optional.empty()
+            : findIndependentItem(other -> !floods.isInFlood(other) && !isDeferred.test(other));
+    return item.isPresent() || !floods.hasFlood() || floods.isPaused()
+        ? item
+        : findIndependentItem(isDeferred.negate());
   }
 
   /**
-   * Returns the first item that is not a booking, and that neither follows an earlier one nor
-   * shares a region with it.
+   * Returns the first candidate that follows no earlier item, and shares a region with none, other
+   * than the floods that it may pass.
    */
-  Optional<QueuedSubmission> findIndependentItem(long timeMillis) {
-    if (items.stream().allMatch(item -> item.isBooking(timeMillis))) {
+  private Optional<QueuedSubmission> findIndependentItem(Predicate<QueuedSubmission> isCandidate) {
+    if (items.stream().noneMatch(isCandidate)) {
       return Optional.empty();
     }
     Set<String> earlierIds = new LinkedHashSet<>();
-    Set<String> earlierRegionIds = new LinkedHashSet<>();
+    var earlierRegions = new RegionSet();
+    var floodRegions = new RegionSet();
     for (QueuedSubmission item : items) {
-      boolean isIndependent =
-          !item.isBooking(timeMillis)
-              && item.getSubmission().collectPredecessorIds().stream()
-                  .noneMatch(earlierIds::contains);
-      switch (item.getSubmission().instruction()) {
-        case CancellationRequest request ->
-            isIndependent &= !earlierIds.contains(request.targetId());
-        case InstructionRequest request when request.regionIds().isEmpty() -> {
-          return Optional.of(item).filter(_ -> earlierIds.isEmpty() && !item.isBooking(timeMillis));
-        }
-        case InstructionRequest request -> {
-          isIndependent &= request.regionIds().stream().noneMatch(earlierRegionIds::contains);
-          earlierRegionIds.addAll(request.regionIds());
-        }
-      }
-      if (isIndependent) {
+      boolean isInFlood = floods.isInFlood(item);
+      OperatorRequest request = item.getSubmission().instruction();
+      if (isCandidate.test(item)
+          && !earlierRegions.intersects(request)
+          && (!floodRegions.intersects(request) || (!isInFlood && floods.mayPassFloods(item)))
+          && !(request instanceof CancellationRequest cancellation
+              && earlierIds.contains(cancellation.targetId()))
+          && item.getSubmission().collectPredecessorIds().stream()
+              .noneMatch(earlierIds::contains)) {
         return Optional.of(item);
       }
+      (isInFlood ? floodRegions : earlierRegions).addRegions(request);
       earlierIds.add(item.getId());
     }
     return Optional.empty();
@@ -83,9 +120,10 @@ final class ReadySubmissions {
     return items.stream().takeWhile(item -> !item.equals(last));
   }
 
-  /** Reorders a backlog of several identities by {@link FairSubmissionOrder}. */
+  /** Reorders a backlog of several identities by {@link FairSubmissionOrder}, unless one floods. */
   void interleaveCallers() {
-    if (items.stream().map(item -> item.getSubmission().caller()).distinct().count() <= 1) {
+    if (floods.hasFlood()
+        || items.stream().map(item -> item.getSubmission().caller()).distinct().count() <= 1) {
       return;
     }
     var order = new FairSubmissionOrder();

@@ -28,13 +28,16 @@ final class StopExpediter {
 
   private final LeaderLog log;
   private final ReadySubmissions ready;
+  private final FloodControl floods;
   private final StopProcessor processor;
 
   /** Each source in it has one scheduled time slice. */
   private final Map<StopSource, List<QueuedSubmission>> overdueStopsBySource =
       new LinkedHashMap<>();
 
-  StopExpediter(LeaderLog log, ReadySubmissions ready, StopProcessor processor) {
+  StopExpediter(
+      LeaderLog log, ReadySubmissions ready, FloodControl floods, StopProcessor processor) {
+    this.floods = floods;
     this.log = log;
     this.ready = ready;
     this.processor = processor;
@@ -67,7 +70,10 @@ final class StopExpediter {
     }
     var timeSlice = new TimeSlice();
     for (QueuedSubmission stop : stops) {
-      if (!timeSlice.isExhausted() && log.canAppend() && mayPassQueue(stop)) {
+      if (!timeSlice.isExhausted()
+          && !(floods.isPaused() && floods.isInFlood(stop))
+          && log.canAppend()
+          && mayPassQueue(stop)) {
         timeSlice.addCost(processor.processStop(stop, findPassedId(stop)));
       }
     }

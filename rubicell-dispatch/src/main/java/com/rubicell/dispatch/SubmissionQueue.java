@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides submissions in time slices, in order of arrival. The exceptions are in {@link
- * HeldSubmissions}, {@link FairSubmissionOrder} and {@link StopExpediter}. Independent ones also
- * pass a booking while it is divided in the background.
+ * HeldSubmissions}, {@link FairSubmissionOrder}, {@link FloodControl} and {@link StopExpediter}.
+ * Independent ones also pass a booking while it is divided in the background.
  */
 final class SubmissionQueue {
   /** Every answer waits for the committed entries that are not applied, and cannot pass them. */
@@ -28,7 +28,9 @@ final class SubmissionQueue {
   private final LeaderLog log;
   private final InstructionProcessor processor;
   private final FleetChangeStarter fleetChanges;
-  private final ReadySubmissions ready = new ReadySubmissions();
+  private final ReadySubmissions ready;
+  private final SetpointBudget budget;
+  private final FloodControl floods;
   private final HeldSubmissions held;
   private final StopExpediter expediter;
 
@@ -46,14 +48,24 @@ final class SubmissionQueue {
   private boolean isBatchOpen;
   private boolean isDividing;
 
-  SubmissionQueue(LeaderLog log, InstructionProcessor processor, FleetChangeStarter fleetChanges) {
+  SubmissionQueue(
+      LeaderLog log,
+      InstructionProcessor processor,
+      FleetChangeStarter fleetChanges,
+      SetpointBudget budget) {
+    this.budget = budget;
     this.fleetChanges = fleetChanges;
     this.log = log;
     this.processor = processor;
+    floods = new FloodControl(log, budget, this::processItems);
+    ready = new ReadySubmissions(floods);
     held = new HeldSubmissions(log, this::addReadyItem, this::processItems);
     expediter =
         new StopExpediter(
-            log, ready, (stop, passedId) -> processItem(stop, passedId, log.getTimeMillis()));
+            log,
+            ready,
+            floods,
+            (stop, passedId) -> processItem(stop, passedId, log.getTimeMillis()));
   }
 
   /**
@@ -75,7 +87,13 @@ final class SubmissionQueue {
    */
   void addSubmission(
       Submit submission, BooleanSupplier precondition, Consumer<DispatchReply> responder) {
-    var item = new QueuedSubmission(submission, precondition, responder, log.getMonotonicNanos());
+    var item =
+        new QueuedSubmission(
+            submission,
+            precondition,
+            responder,
+            log.getMonotonicNanos(),
+            budget.estimateSetpointCount(submission));
     if (processor.hasEntry(item.getId())) {
       processor.processSubmission(item, Set.of(), log.getTimeMillis());
       return;
@@ -84,6 +102,11 @@ final class SubmissionQueue {
     awaitedIds.removeIf(id -> ready.containsId(item.getId()) || isOrdered(id));
     held.addSubmission(item, awaitedIds);
     processItems();
+  }
+
+  /** See {@link FloodControl#countInstructions}. */
+  int countFloodInstructions() {
+    return floods.countInstructions();
   }
 
   /** Returns whether the id has an outcome, or is ahead of whatever becomes ready from now on. */
@@ -135,6 +158,7 @@ final class SubmissionQueue {
 
   private Cost processItem(QueuedSubmission item, Optional<String> passedId, long timeMillis) {
     ready.removeItem(item);
+    boolean isInFlood = floods.isInFlood(item);
     Submit submission = item.getSubmission();
     // A ready predecessor gets no entry if its own precondition fails.
     if (!processor.hasEntry(item.getId())
@@ -144,6 +168,10 @@ final class SubmissionQueue {
     Set<String> passedIds = submission.isStop() ? collectMissingIds(submission) : new TreeSet<>();
     passedId.ifPresent(passedIds::add);
     Cost cost = processor.processSubmission(item, passedIds, timeMillis);
+    budget.recordDecision(cost.setpointCount());
+    if (isInFlood) {
+      floods.recordDecision(cost.setpointCount(), item.isBooking(timeMillis));
+    }
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
       log.schedule(
           Submit.MAX_AFTER_TIMEOUT_MILLIS * 1_000_000L,
@@ -168,7 +196,7 @@ final class SubmissionQueue {
         && log.canUseReserve()) {
       long timeMillis = log.getTimeMillis();
       QueuedSubmission item =
-          isDividing ? ready.findIndependentItem(timeMillis).orElse(null) : ready.getFirst();
+          ready.findNextItem(other -> isDividing && other.isBooking(timeMillis)).orElse(null);
       if (item == null) {
         return;
       }
@@ -185,7 +213,9 @@ final class SubmissionQueue {
     }
     if (!ready.isEmpty() || timeSlice.isExhausted()) {
       isTimeSliceScheduled = true;
-      log.awaitApplyLag(MAX_APPLY_LAG_ENTRIES, timeSliceScheduler);
+      log.awaitApplied(
+          Math.max(budget.takeAwaitedIndex(), log.getCommitIndex() - MAX_APPLY_LAG_ENTRIES),
+          timeSliceScheduler);
     }
     if (batchCompletion != null && ready.isEmpty()) {
       batchCompletion.run();

@@ -2,7 +2,8 @@ package com.rubicell.dispatch;
 
 /** The work of consecutive decisions, after which the node thread must run its other tasks. */
 final class TimeSlice {
-  private static final long MAX_SETPOINT_COUNT = 400_000;
+  /** With at most 64 submissions in a slice, a backlog forms in the queue and not in a socket. */
+  private static final long MAX_SETPOINT_COUNT = 64 * SetpointBudget.MIN_SETPOINT_COUNT;
 
   /** Projecting this many levels takes about as long as {@link #MAX_SETPOINT_COUNT}. */
   private static final long MAX_LEVEL_COUNT = 50_000;
@@ -13,22 +14,23 @@ final class TimeSlice {
    */
   private static final long PAUSE_NANOS_PER_LEVEL = 20;
 
-  /**
-   * The least cost of a submission. With at most 64 in a slice, a backlog forms in the queue, where
-   * others can pass it, and not in a socket.
-   */
-  private static final long MIN_SETPOINTS_PER_SUBMISSION = MAX_SETPOINT_COUNT / 64;
+  /** Ends a slice whose decisions cost more than their counts suggest, as with cold caches. */
+  private static final long MAX_ELAPSED_NANOS = 3_000_000;
 
+  private long elapsedNanos;
   private long setpointCount;
   private long levelCount;
 
   void addCost(InstructionProcessor.Cost cost) {
-    setpointCount += Math.max(MIN_SETPOINTS_PER_SUBMISSION, cost.setpointCount());
+    setpointCount += SetpointBudget.addOverhead(cost.setpointCount());
+    elapsedNanos += cost.elapsedNanos();
     levelCount += cost.projectedLevelCount();
   }
 
   boolean isExhausted() {
-    return setpointCount >= MAX_SETPOINT_COUNT || levelCount >= MAX_LEVEL_COUNT;
+    return setpointCount >= MAX_SETPOINT_COUNT
+        || levelCount >= MAX_LEVEL_COUNT
+        || elapsedNanos >= MAX_ELAPSED_NANOS;
   }
 
   long getPauseNanos() {

@@ -1,32 +1,32 @@
 package com.rubicell.benchmarks.leader;
 
-import com.rubicell.loadtest.workload.Workload;
-import com.rubicell.dispatch.request.InstructionTiming;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.IntFunction;
-import java.util.Objects;
-import java.util.Locale;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.loadtest.workload.ScheduledInstruction;
+import com.rubicell.loadtest.workload.Workload;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.transport.NodeContext;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Submits instructions as an api node does, and a fleet query each second as a console does. */
 final class BenchmarkOperator {
@@ -164,7 +164,8 @@ final class BenchmarkOperator {
             selected.stream().filter(answer -> answer.instruction().regionIds().isEmpty()).toList(),
             Answer::ackMillis)
         + " outside_ms="
-        + formatPercentiles(selected, answer -> answer.ackMillis() - answer.timing().sumMicros() / 1000)
+        + formatPercentiles(
+            selected, answer -> answer.ackMillis() - answer.timing().sumMicros() / 1000)
         + " queue_ms="
         + formatPercentiles(selected, answer -> answer.timing().queueMicros() / 1000)
         + " split_ms="

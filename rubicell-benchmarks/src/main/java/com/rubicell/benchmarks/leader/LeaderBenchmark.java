@@ -266,7 +266,12 @@ public final class LeaderBenchmark implements Callable<Integer> {
           operator.describeAnswers(boundaries[i], phaseEndSecond));
     }
     System.out.println(
-        "# unanswered=" + unansweredCount + " leader_changes=" + operator.getLeaderChangeCount() + " extra=" + operator.describeExtraAnswers());
+        "# unanswered="
+            + unansweredCount
+            + " leader_changes="
+            + operator.getLeaderChangeCount()
+            + " extra="
+            + operator.describeExtraAnswers());
   }
 
   /** Keeps the other processes off the leader's CPUs, as if it had its own host. */

@@ -45,6 +45,9 @@ public final class DispatchClient {
   /** Each element of a batch repeats the ids before it, which the leader must decode. */
   private static final int RESENT_IDS_PER_INTERVAL = 50_000;
 
+  /** A call itself costs as much as this many ids, so a flood is resent less often. */
+  private static final int IDS_PER_CALL = 25;
+
   /** How long a report permits sending. */
   private static final long REPORT_VALIDITY_NANOS = 300_000_000;
 
@@ -383,7 +386,8 @@ public final class DispatchClient {
         call.request instanceof DispatchRequest.Submit submission
             ? submission.precedingIds().size()
             : 0;
-    return RESEND_INTERVAL_NANOS * (1 + idCount * openCalls.size() / RESENT_IDS_PER_INTERVAL);
+    return RESEND_INTERVAL_NANOS
+        * (1 + (IDS_PER_CALL + idCount) * openCalls.size() / RESENT_IDS_PER_INTERVAL);
   }
 
   private void removeCall(Call call) {

@@ -52,8 +52,17 @@ final class Device {
   }
 
   long prefetchState() {
+    return allowanceBytes + sessions.length;
+  }
+
+  long prefetchSession(boolean includesParts) {
     BatterySession session = sessions[0];
-    return allowanceBytes + (session == null ? 0 : SessionPrefetcher.prefetchReportState(session));
+    if (session == null) {
+      return 0;
+    }
+    return includesParts
+        ? SessionPrefetcher.prefetchParts(session)
+        : SessionPrefetcher.prefetchFields(session);
   }
 
   private boolean isAttaching(int slot) {

@@ -337,12 +337,15 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   }
 
   @Override
-  public long prefetchInputState() {
-    return inputMillis
-        + id
-        + limiter.prefetchState()
-        + responder.prefetchState()
-        + (device == null ? 0 : device.prefetchState());
+  public long prefetchInputState(int depth) {
+    if (depth == 0 || device == null) {
+      return inputMillis + id + (isClosed() ? 1 : 0);
+    }
+    return switch (depth) {
+      case 1 -> limiter.prefetchState() + responder.heldMessageCount + device.prefetchState();
+      case 2 -> responder.prefetchState() + device.prefetchSession(/* includesParts= */ false);
+      default -> device.prefetchSession(/* includesParts= */ true);
+    };
   }
 
   /** As {@link #prefetchInputState}, for the answer to a message. */
@@ -354,7 +357,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   long prefetchOutputState() {
     return commands.getLength()
         + prefetchOutputBuffer()
-        + prefetchStream()
+        + getUnsentByteCount()
         + (device == null ? 0 : device.index);
   }
 

@@ -213,10 +213,12 @@ final class WriteScheduler implements BatterySink {
       sum += slice.get(index).prefetchOutputState();
     }
     prefetchSum = sum;
+    ByteStream.setOutputCorked(true);
     for (DeviceConnection connection : slice) {
       connection.isInSlice = false;
       connection.flushOutput();
     }
+    ByteStream.setOutputCorked(false);
     slice.clear();
   }
 

@@ -25,20 +25,31 @@ public interface ByteStream {
     StreamPoller.setUrgent(isUrgent);
   }
 
+  /**
+   * While corked, the calling event loop's streams collect their writes, to send them in a batch.
+   */
+  static void setOutputCorked(boolean isCorked) {
+    StreamPoller.setCorked(isCorked);
+  }
+
   /** Receives a stream's input. */
   interface Receiver {
+    int PREFETCH_DEPTH_COUNT = 4;
+
     /** {@code bytes} is valid only during the call. An exception goes to {@link #handleFailure}. */
     void receiveBytes(byte[] bytes, int length);
 
     /**
      * Reads a field of each cache line that {@link #receiveBytes} will need, and returns their sum.
+     * It is called with each {@code depth} in turn, for the objects that are that many references
+     * away.
      *
      * <p>With thousands of connections each of those lines is a cache miss. The CPU overlaps the
      * misses of a loop that does only this, but not those of a system call's or a handler's code.
      * The caller must store the sum, or the compiler removes the reads. See {@code
      * journal/gateway-cost.md}.
      */
-    default long prefetchInputState() {
+    default long prefetchInputState(int depth) {
       return 0;
     }
 
@@ -56,11 +67,6 @@ public interface ByteStream {
 
   /** Sends at once what the socket takes, and copies the rest. Does nothing on a closed stream. */
   void sendBytes(byte[] bytes, int length);
-
-  /** As {@link Receiver#prefetchInputState}, for {@link #sendBytes}. */
-  default long prefetchOutputState() {
-    return 0;
-  }
 
   /**
    * Asks TCP to acknowledge the next input in the segment of its answer, where the platform allows.

@@ -8,7 +8,6 @@ import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
@@ -22,28 +21,14 @@ import org.jspecify.annotations.Nullable;
  * {@code send}, through buffers that all streams of the thread share.
  */
 final class EpollStream implements ByteStream {
-  private static final int TLS_RECORD_BYTES = 16 * 1024;
-  private static final int MAX_TRANSFER_BYTES = 64 * 1024;
-  private static final int BUFFER_BYTES = MAX_TRANSFER_BYTES + 2 * TLS_RECORD_BYTES;
   private static final int EPOLLHUP = 0x10;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_QUICKACK = 12;
-  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
-
-  /** Only {@code received} holds data while a receiver runs, so a receiver may send. */
-  private static final class Buffers {
-    final ByteBuffer wire = ByteBuffer.allocateDirect(BUFFER_BYTES);
-    final long wireAddress = MemorySegment.ofBuffer(wire).address();
-    final ByteBuffer plaintext = ByteBuffer.allocateDirect(BUFFER_BYTES);
-    final long plaintextAddress = MemorySegment.ofBuffer(plaintext).address();
-    final byte[] received = new byte[BUFFER_BYTES];
-  }
 
   private final IoEventLoop eventLoop;
   private final StreamPoller poller;
   private final Socket socket;
   private final @Nullable TlsSession tls;
-  private final Buffers buffers = BUFFERS.get();
   private @Nullable Receiver receiver;
   private @Nullable ByteBuf unsent;
   private boolean isSuspended;
@@ -74,33 +59,9 @@ final class EpollStream implements ByteStream {
   @Override
   public void sendBytes(byte[] bytes, int length) {
     poller.recordWrite();
-    try {
-      for (int offset = 0; offset < length && !isClosed; offset += MAX_TRANSFER_BYTES) {
-        int byteCount = Math.min(length - offset, MAX_TRANSFER_BYTES);
-        (tls == null ? buffers.wire : buffers.plaintext).put(0, bytes, offset, byteCount);
-        writeWireBuffer(
-            tls == null
-                ? byteCount
-                : tls.encryptBytes(
-                    buffers.plaintextAddress, byteCount, buffers.wireAddress, BUFFER_BYTES));
-      }
-    } catch (IOException e) {
-      releaseSocket();
+    if (!isClosed) {
+      poller.output.addWrite(this, bytes, length);
     }
-  }
-
-  @Override
-  public long prefetchOutputState() {
-    return prefetchState(/* isOutput= */ true);
-  }
-
-  long prefetchInputState() {
-    return prefetchState(/* isOutput= */ false)
-        + (receiver == null ? 0 : receiver.prefetchInputState());
-  }
-
-  private long prefetchState(boolean isOutput) {
-    return socket.intValue() + (tls == null || isClosed ? 0 : tls.prefetchState(isOutput));
   }
 
   @Override
@@ -134,60 +95,98 @@ final class EpollStream implements ByteStream {
 
   @Override
   public void close() {
-    try {
-      if (!isClosed && tls != null && unsent == null) {
-        socket.sendAddress(
-            buffers.wireAddress, 0, tls.writeCloseAlert(buffers.wireAddress, BUFFER_BYTES));
-      }
-    } catch (IOException e) {
-      // The peer is gone, so it needs no close_notify alert.
+    if (!isClosed) {
+      poller.output.sendCloseAlert(this);
+      releaseSocket();
     }
-    releaseSocket();
   }
 
-  /** Returns whether the socket may have more input. */
-  boolean handleEvent(int eventMask) {
+  int getDescriptor() {
+    return socket.intValue();
+  }
+
+  Receiver getReceiver() {
+    return Objects.requireNonNull(receiver);
+  }
+
+  /** Returns null for plaintext, and once the stream is closed. */
+  @Nullable TlsSession findTlsSession() {
+    return isClosed ? null : tls;
+  }
+
+  /** Handles an event, and returns the number of bytes that it has read. */
+  int readSocket(int eventMask, long targetAddress, int capacity) {
     if (isSuspended && (eventMask & (Native.EPOLLERR | EPOLLHUP)) == 0) {
-      return false; // The event precedes the suspension.
+      return 0; // The event precedes the suspension.
     }
     try {
       if (unsent != null && (eventMask & Native.EPOLLOUT) != 0) {
         writeUnsent(unsent);
       }
-      return !isClosed && readSocket();
-    } catch (IOException | RuntimeException | Error e) {
-      Objects.requireNonNull(receiver).handleFailure(e);
-      return false;
-    }
-  }
-
-  private boolean readSocket() throws IOException {
-    int length = socket.recvAddress(buffers.wireAddress, 0, MAX_TRANSFER_BYTES);
-    boolean isFull = length == MAX_TRANSFER_BYTES;
-    boolean hasEnded = length < 0;
-    if (tls != null && length > 0) {
-      length =
-          tls.decryptBytes(buffers.wireAddress, length, buffers.plaintextAddress, BUFFER_BYTES);
-      hasEnded = tls.isInputEnded();
-    }
-    if (length > 0) {
-      (tls == null ? buffers.wire : buffers.plaintext).get(0, buffers.received, 0, length);
-      Objects.requireNonNull(receiver).receiveBytes(buffers.received, length);
-    }
-    if (hasEnded) {
-      releaseSocket();
-    }
-    return isFull;
-  }
-
-  private void writeWireBuffer(int length) throws IOException {
-    int sentCount = unsent == null ? socket.sendAddress(buffers.wireAddress, 0, length) : 0;
-    if (sentCount < length) {
-      if (unsent == null) {
-        unsent = ByteBufAllocator.DEFAULT.directBuffer();
-        updateInterest();
+      int length = socket.recvAddress(targetAddress, 0, capacity);
+      if (length >= 0) {
+        return length;
       }
-      unsent.writeBytes(buffers.wire.slice(sentCount, length - sentCount));
+      releaseSocket();
+    } catch (IOException | RuntimeException | Error e) {
+      getReceiver().handleFailure(e);
+    }
+    return 0;
+  }
+
+  /** Returns the length of the plaintext, which may exceed {@code length} by one record. */
+  int decryptInput(long sourceAddress, int length, long targetAddress) {
+    try {
+      return Objects.requireNonNull(tls)
+          .decryptBytes(sourceAddress, length, targetAddress, length + TlsSession.MAX_RECORD_BYTES);
+    } catch (IOException e) {
+      getReceiver().handleFailure(e);
+      return 0;
+    }
+  }
+
+  /** Does nothing if the stream has been closed since the read, as another's receiver may do. */
+  void deliverInput(byte[] bytes, int length) {
+    try {
+      if (!isClosed && length > 0) {
+        getReceiver().receiveBytes(bytes, length);
+      }
+      if (tls != null && tls.isInputEnded()) {
+        releaseSocket();
+      }
+    } catch (RuntimeException | Error e) {
+      getReceiver().handleFailure(e);
+    }
+  }
+
+  /** Returns the length of the records. */
+  int encryptOutput(long sourceAddress, int length, long targetAddress, int capacity) {
+    try {
+      return Objects.requireNonNull(tls)
+          .encryptBytes(sourceAddress, length, targetAddress, capacity);
+    } catch (IOException e) {
+      releaseSocket();
+      return 0;
+    }
+  }
+
+  /** Sends a range of {@code source}, a direct buffer that starts at {@code sourceAddress}. */
+  void writeSocket(ByteBuffer source, long sourceAddress, int offset, int length) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      int sentCount =
+          unsent == null ? socket.sendAddress(sourceAddress, offset, offset + length) : 0;
+      if (sentCount < length) {
+        if (unsent == null) {
+          unsent = ByteBufAllocator.DEFAULT.directBuffer();
+          updateInterest();
+        }
+        unsent.writeBytes(source.slice(offset + sentCount, length - sentCount));
+      }
+    } catch (IOException e) {
+      releaseSocket();
     }
   }
 

@@ -136,11 +136,6 @@ public abstract class MqttConnection implements ByteStream.Receiver {
     return output[Math.min(outputLength, output.length - 1)];
   }
 
-  /** See {@link ByteStream#prefetchOutputState}. */
-  protected final long prefetchStream() {
-    return stream.prefetchOutputState();
-  }
-
   /** See {@link ByteStream#delayAcknowledgements}. */
   public final void delayAcknowledgements() {
     stream.delayAcknowledgements();

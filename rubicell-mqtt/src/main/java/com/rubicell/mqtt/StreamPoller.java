@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * journal/gateway-io.md}.
  */
 final class StreamPoller implements EpollIoHandle {
-  private static final int MAX_BATCH_EVENT_COUNT = 48;
+  private static final int MAX_BATCH_EVENT_COUNT = InputBatch.MAX_STREAM_COUNT;
 
   /** One hub's input can take as long as a whole batch of single batteries. */
   private static final long MAX_TURN_NANOS = 700_000;
@@ -69,6 +69,9 @@ final class StreamPoller implements EpollIoHandle {
   private static final MethodHandle EPOLL_WAIT = linkEpollWait();
   private static final FastThreadLocal<StreamPoller> POLLERS = new FastThreadLocal<>();
 
+  final OutputBatch output = new OutputBatch();
+
+  private final InputBatch input = new InputBatch();
   private final IoEventLoop eventLoop;
   private final FileDescriptor epoll = Native.newEpollCreate();
   private final MemorySegment events =
@@ -143,6 +146,13 @@ final class StreamPoller implements EpollIoHandle {
     }
   }
 
+  static void setCorked(boolean isCorked) {
+    StreamPoller poller = POLLERS.getIfExists();
+    if (poller != null) {
+      poller.output.setCorked(isCorked);
+    }
+  }
+
   static long getVisitCount() {
     StreamPoller poller = POLLERS.getIfExists();
     return poller == null ? 0 : poller.visitCount;
@@ -213,7 +223,6 @@ final class StreamPoller implements EpollIoHandle {
       batchStartNanos = System.nanoTime();
       eventCount = readEvents();
       nextEventIndex = 0;
-      prefetchStreams();
     }
     int handledCount = handleEvents();
 
@@ -249,15 +258,6 @@ final class StreamPoller implements EpollIoHandle {
     nextPoll = eventLoop.schedule(this::pollStreams, delayNanos, TimeUnit.NANOSECONDS);
   }
 
-  private void prefetchStreams() {
-    long sum = 0;
-    for (int index = 0; index < eventCount; index++) {
-      EpollStream stream = findStream(index);
-      sum += stream == null ? 0 : stream.prefetchInputState();
-    }
-    prefetchSum = sum;
-  }
-
   private @Nullable EpollStream findStream(int eventIndex) {
     return streamsByDescriptor[
         events.get(JAVA_INT, (long) eventIndex * EVENT_BYTES + DESCRIPTOR_OFFSET)];
@@ -269,21 +269,29 @@ final class StreamPoller implements EpollIoHandle {
   private int handleEvents() {
     long startNanos = System.nanoTime();
     int firstIndex = nextEventIndex;
-    for (boolean hasTime = true;
-        hasTime && nextEventIndex < eventCount;
-        hasTime = System.nanoTime() - startNanos < MAX_TURN_NANOS) {
-      long offset = (long) nextEventIndex * EVENT_BYTES;
-      // The stream may have been closed or replaced since the event, and a read never blocks.
-      EpollStream stream = findStream(nextEventIndex);
-      boolean hasMoreInput = stream != null && stream.handleEvent(events.get(JAVA_INT, offset));
-      if (!hasMoreInput
-          || startNanos - drainedNanos < MIN_DRAINING_LAG_NANOS
-          || ++eventReadCount == MAX_EVENT_READ_COUNT) {
-        nextEventIndex++;
-        eventReadCount = 0;
-        visitCount++;
-      }
+    boolean isDraining = startNanos - drainedNanos >= MIN_DRAINING_LAG_NANOS;
+    long sum = 0;
+    for (int index = firstIndex; index < eventCount; index++) {
+      EpollStream stream = findStream(index);
+      sum += stream == null ? 0 : stream.getDescriptor();
     }
+    prefetchSum = sum;
+    do {
+      while (nextEventIndex < eventCount && !input.isFull()) {
+        // The stream may have been closed or replaced since the event, and a read never blocks.
+        EpollStream stream = findStream(nextEventIndex);
+        boolean hasMoreInput =
+            stream != null
+                && input.readStream(
+                    stream, events.get(JAVA_INT, (long) nextEventIndex * EVENT_BYTES));
+        if (!hasMoreInput || !isDraining || ++eventReadCount == MAX_EVENT_READ_COUNT) {
+          nextEventIndex++;
+          eventReadCount = 0;
+          visitCount++;
+        }
+      }
+      input.deliverInput();
+    } while (nextEventIndex < eventCount && System.nanoTime() - startNanos < MAX_TURN_NANOS);
     return nextEventIndex - firstIndex;
   }
 

@@ -1,9 +1,10 @@
 package com.rubicell.mqtt;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.netty.internal.tcnative.SSL;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the structures of a BoringSSL session into the CPU's cache. It only reads them, and no
@@ -14,11 +15,6 @@ import java.lang.foreign.MemorySegment;
  * offsets it has. journal/gateway-cost.md says how to find them after an upgrade.
  */
 final class TlsPrefetcher {
-  static final boolean IS_LAYOUT_KNOWN =
-      "2.0.85.Final".equals(SSL.class.getPackage().getImplementationVersion())
-          && "BoringSSL".equals(SSL.versionString())
-          && "amd64".equals(System.getProperty("os.arch"));
-
   // ssl_st
   private static final int SSL_BYTES = 0xA8;
   private static final int STATE_OFFSET = 0x30;
@@ -40,22 +36,55 @@ final class TlsPrefetcher {
   @SuppressWarnings("restricted")
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-  private TlsPrefetcher() {}
+  private final int cipherOffset;
 
-  /** Returns the sum of the words that it has read. The session must not have been freed. */
-  static long prefetchSession(long sslAddress, long bioAddress, boolean isOutput) {
-    if (!IS_LAYOUT_KNOWN) {
-      return 0;
+  // Each pass replaces an address by that of the next structure. None is kept for a later batch,
+  // because a key update replaces the cipher.
+  private final long[] sslChain = new long[InputBatch.MAX_STREAM_COUNT];
+  private final long[] bioChain = new long[InputBatch.MAX_STREAM_COUNT];
+  private int sessionCount;
+
+  @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
+  private long prefetchSum;
+
+  TlsPrefetcher(boolean isOutput) {
+    cipherOffset = isOutput ? WRITE_CIPHER_OFFSET : READ_CIPHER_OFFSET;
+  }
+
+  /** The native library must be loaded. */
+  static boolean isLayoutKnown() {
+    return "2.0.85.Final".equals(SSL.class.getPackage().getImplementationVersion())
+        && "BoringSSL".equals(SSL.versionString())
+        && "amd64".equals(System.getProperty("os.arch"));
+  }
+
+  /** The session must not be freed before {@link #prefetchSessions}. */
+  void addSession(@Nullable TlsSession session) {
+    if (session != null && TlsSession.CAN_PREFETCH) {
+      sslChain[sessionCount] = session.sslAddress;
+      bioChain[sessionCount++] = session.bioAddress;
     }
-    // No address is kept, because a key update replaces the cipher.
-    long stateAddress = readWord(sslAddress + STATE_OFFSET);
-    long cipherAddress =
-        readWord(stateAddress + (isOutput ? WRITE_CIPHER_OFFSET : READ_CIPHER_OFFSET));
-    return readBlock(sslAddress, SSL_BYTES)
-        + readBlock(stateAddress, USED_STATE_BYTES)
-        + readBlock(cipherAddress, CIPHER_BYTES)
-        + readWord(bioAddress)
-        + readBlock(readWord(bioAddress + BUFFER_OFFSET), USED_BUFFER_BYTES);
+  }
+
+  /** No load of a pass depends on another, so they overlap as far as the CPU allows. */
+  void prefetchSessions() {
+    long sum = 0;
+    for (int index = 0; index < sessionCount; index++) {
+      sum += readBlock(sslChain[index], SSL_BYTES) + readWord(bioChain[index]);
+      sslChain[index] = readWord(sslChain[index] + STATE_OFFSET);
+      bioChain[index] = readWord(bioChain[index] + BUFFER_OFFSET);
+    }
+    for (int index = 0; index < sessionCount; index++) {
+      sum +=
+          readBlock(sslChain[index], USED_STATE_BYTES)
+              + readBlock(bioChain[index], USED_BUFFER_BYTES);
+      sslChain[index] = readWord(sslChain[index] + cipherOffset);
+    }
+    for (int index = 0; index < sessionCount; index++) {
+      sum += readBlock(sslChain[index], CIPHER_BYTES);
+    }
+    prefetchSum = sum;
+    sessionCount = 0;
   }
 
   private static long readBlock(long address, int byteCount) {
@@ -67,6 +96,6 @@ final class TlsPrefetcher {
   }
 
   private static long readWord(long address) {
-    return MEMORY.get(JAVA_LONG, address);
+    return MEMORY.get(JAVA_LONG_UNALIGNED, address);
   }
 }

@@ -12,13 +12,18 @@ import javax.net.ssl.SSLException;
  * journal/gateway-io.md}. Addresses are those of native memory.
  */
 final class TlsSession {
+  /** The most plaintext in one record. */
+  static final int MAX_RECORD_BYTES = 16 * 1024;
+
+  static final boolean CAN_PREFETCH = TlsPrefetcher.isLayoutKnown();
+
   private static final VarHandle NETWORK_BIO = findNetworkBioField();
 
   /** Owns the native session. */
   private final ReferenceCountedOpenSslEngine engine;
 
-  private final long sslAddress;
-  private final long bioAddress;
+  final long sslAddress;
+  final long bioAddress;
   private boolean isInputEnded;
 
   /** Takes ownership of {@code engine}, whose handshake must be complete. */
@@ -63,11 +68,6 @@ final class TlsSession {
       byteCount += result;
     } while (SSL.bioLengthByteBuffer(bioAddress) > 0);
     return byteCount;
-  }
-
-  /** See {@link ByteStream.Receiver#prefetchInputState}. */
-  long prefetchState(boolean isOutput) {
-    return TlsPrefetcher.prefetchSession(sslAddress, bioAddress, isOutput);
   }
 
   /** Returns whether the peer's close_notify alert has been decrypted. */

@@ -13,7 +13,7 @@ class TlsPrefetcherTest {
   void knowsTheLayoutOfTheBundledLibrary() {
     OpenSsl.ensureAvailability();
     assertTrue(
-        TlsPrefetcher.IS_LAYOUT_KNOWN,
+        TlsPrefetcher.isLayoutKnown(),
         "netty-tcnative has changed: check the offsets in TlsPrefetcher, and update its version");
   }
 }

@@ -4,12 +4,18 @@ package com.rubicell.gateway.delivery;
 public final class SessionPrefetcher {
   private SessionPrefetcher() {}
 
-  /** Reads a field of each object that a report needs, and returns their sum. */
-  public static long prefetchReportState(BatterySession session) {
+  /** Reads a field of each cache line of the session's own object, and returns their sum. */
+  public static long prefetchFields(BatterySession session) {
+    return session.row
+        + session.statusMillis
+        + session.meteredWatts
+        + session.getEnrolment().enrolmentSecond();
+  }
+
+  /** Reads a field of each further object that a report needs, and returns their sum. */
+  public static long prefetchParts(BatterySession session) {
     SessionTable table = session.region.table;
-    return session.statusMillis
-        + session.getEnrolment().enrolmentSecond()
-        + session.getEnrolment().formerRatings().size()
+    return session.getEnrolment().formerRatings().size()
         + session.link.getBootId()
         + session.link.getMinRoundTripMillis()
         + session.state.getServedIndex()

@@ -6,6 +6,7 @@ import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.model.csv.RestrictionCsv;
 import com.rubicell.model.dispatch.Restriction;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -45,11 +46,11 @@ public record ScheduledRestriction(long offsetMillis, Restriction restriction) {
 
   /** Returns the rows in order of offset. */
   static List<ScheduledRestriction> readFile(Path file) throws IOException {
-    return CsvReader.read(
-            file,
-            List.of("offset_ms", "restriction_id", "duration_s"),
-            ScheduledRestriction::parseRow)
-        .stream()
+    List<String> requiredColumns = List.of("offset_ms", "restriction_id", "duration_s");
+    List<ScheduledRestriction> rows =
+        CsvReader.read(file, requiredColumns, ScheduledRestriction::parseRow);
+    RestrictionCsv.requireKnownLimits(file.toString(), Files.readAllBytes(file), requiredColumns);
+    return rows.stream()
         .sorted(Comparator.comparingLong(ScheduledRestriction::offsetMillis))
         .toList();
   }

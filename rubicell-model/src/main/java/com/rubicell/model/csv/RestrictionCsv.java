@@ -1,5 +1,7 @@
 package com.rubicell.model.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Restriction;
@@ -32,9 +34,12 @@ public final class RestrictionCsv {
 
   private static final Pattern BATTERY_SEPARATOR = Pattern.compile("\\s*+\\|\\s*+");
 
-  /** A limit under another name or in another unit must not be ignored. */
+  /** One typing error, or another unit, leaves a limit's name with one of these parts. */
   private static final Pattern LIMIT_NAME =
-      Pattern.compile("(max|maximum)?(export|import|reserve)(limit)?([km]?wh?)?");
+      Pattern.compile(
+          "(?i)max|(ex|im)port(?!ed)|reserve|limit|charge|watt|wh\\b|(\\b|_)[km]?w\\b|[a-z](?-i)W\\b");
+
+  private static final Pattern LIMIT_VALUE = Pattern.compile("(?i)-?\\d[\\d.,' ]*+([km]?wh?)?");
 
   /** No inverter follows a smaller setpoint, so a smaller value is in the wrong unit. */
   private static final int MIN_VALUE = 100;
@@ -69,8 +74,16 @@ public final class RestrictionCsv {
                       : Optional.empty(),
                   parseMillis(row, "end_at"));
             });
-    for (String column : listIgnoredColumns(content)) {
-      if (LIMIT_NAME.matcher(CsvTable.normalizeName(column)).matches()) {
+    requireKnownLimits(sourceName, content, REQUIRED_COLUMNS);
+    return restrictions;
+  }
+
+  /** Throws a {@link CsvException} if a valid file has numbers under another name for a limit. */
+  public static void requireKnownLimits(
+      String sourceName, byte[] content, List<String> requiredColumns) {
+    CsvTable table = CsvTable.findTable(sourceName, new String(content, UTF_8), requiredColumns);
+    for (String column : table.listColumnsExcept(COLUMNS)) {
+      if (LIMIT_NAME.matcher(column).find() && table.hasMatchingValue(column, LIMIT_VALUE)) {
         throw new CsvException(
             sourceName
                 + ": the column '"
@@ -78,7 +91,6 @@ public final class RestrictionCsv {
                 + "' seems to be a limit, but is none of max_export_w, max_import_w and reserve_wh; rename or remove it");
       }
     }
-    return restrictions;
   }
 
   public static void write(List<Restriction> restrictions, Appendable output) {

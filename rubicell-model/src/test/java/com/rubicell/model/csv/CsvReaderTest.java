@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.model.dispatch.Restriction;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class CsvReaderTest {
@@ -193,12 +195,24 @@ final class CsvReaderTest {
     assertError(() -> parseFleet(text + "b,north,500,500,900,Z1,h\n"), "line 3", "letter case");
   }
 
-  @Test
-  void refusesARestrictionsLimitInAnotherUnit() {
-    byte[] content =
-        "restriction_id,zone_id,start_at,end_at,max_export_w,Max import (kW)\nr,z,,2027-03-21 17:00,900,5\n"
-            .getBytes(UTF_8);
-    assertError(() -> RestrictionCsv.parse("r.csv", content, Map.of()), "'Max import (kW)'");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Max import (kW)", "max_improt_w", "mx_imprt_w", "resrve_wh", "max_charge_w"})
+  void refusesARestrictionsLimitUnderAnotherName(String column) {
+    assertError(() -> parseRestriction(column, "500"), "'" + column + "'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ticket,4711", "row,1", "imported_at,21.03.2027", "limit_reason,works", "max_w,''"})
+  void ignoresARestrictionsOtherColumns(String column, String value) {
+    assertEquals(parseRestriction("note", ""), parseRestriction(column, value));
+  }
+
+  private static List<Restriction> parseRestriction(String column, String value) {
+    String text =
+        "restriction_id,zone_id,start_at,end_at,max_export_w,%s\nr,z,,2027-03-21 17:00,900,%s\n"
+            .formatted(column, value);
+    return RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of());
   }
 
   private static List<FleetRow> parseFleet(String text) {

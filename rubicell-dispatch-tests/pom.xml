@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-loadtest</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
       <artifactId>rubicell-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -71,7 +71,7 @@ public final class DispatchFixture implements BatterySink {
   static final BatteryRating RATING = new BatteryRating(4_000, 5_000, 16_000, "");
   static final NodeId API = NodeId.of(NodeRole.API, 0);
   private static final List<NodeId> GATEWAYS =
-      List.of(NodeId.of(NodeRole.GATEWAY, 0), NodeId.of(NodeRole.GATEWAY, 1));
+      IntStream.range(0, 3).mapToObj(index -> NodeId.of(NodeRole.GATEWAY, index)).toList();
 
   final Simulation simulation;
   final DispatchClient client;
@@ -82,9 +82,10 @@ public final class DispatchFixture implements BatterySink {
   /** Applies to the replicas that start from now on. */
   int firstAlgorithmVersion;
 
+  /** The gateway of later connections. */
+  Gateway gateway;
+
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
-  private SimulatedEnvironment gatewayEnvironment;
-  private GatewayDelivery gateway;
   private final List<AttachedBattery> batteries = new ArrayList<>();
   private final Map<String, AttachedBattery> batteryById = new TreeMap<>();
 
@@ -94,8 +95,14 @@ public final class DispatchFixture implements BatterySink {
       DispatchReplica stateMachine,
       SimulatedDisk disk) {}
 
+  record Gateway(SimulatedEnvironment environment, GatewayDelivery delivery) {}
+
   private record AttachedBattery(
-      BatteryState state, BatterySession session, Cancellable statusTask) {}
+      BatteryState state, Gateway gateway, BatterySession session, Cancellable statusTask) {}
+
+  private interface Reporter {
+    void sendReport(GatewayDelivery delivery, BatterySession session, BatteryState state);
+  }
 
   DispatchFixture(long seed) {
     this(seed, Ruleset.LATEST_ALGORITHM_VERSION);
@@ -123,24 +130,20 @@ public final class DispatchFixture implements BatterySink {
       diskInitializer.accept(nodeId, disk);
       startReplica(nodeId, disk);
     }
-    startGateway();
+    gateway = startGateway(0);
     client = startClient(API);
   }
 
   /** The new gateway has no sessions, and knows nothing of earlier ones. */
   void restartGateway() {
-    gatewayEnvironment.crash();
-    startGateway();
+    gateway.environment().crash();
+    gateway = startGateway(0);
   }
 
   /** Starts a second gateway, and returns a task that makes later connections use it. */
   Runnable startSecondGateway() {
-    SimulatedEnvironment environment = simulation.startNode(GATEWAYS.getLast());
-    GatewayDelivery second = createGateway(environment);
-    return () -> {
-      gatewayEnvironment = environment;
-      gateway = second;
-    };
+    Gateway second = startGateway(1);
+    return () -> gateway = second;
   }
 
   /** Ends the battery's reports without closing its session, as a lost link does. */
@@ -148,14 +151,12 @@ public final class DispatchFixture implements BatterySink {
     batteryById.remove(batteryId).statusTask().cancel();
   }
 
-  private void startGateway() {
-    gatewayEnvironment = simulation.startNode(GATEWAYS.getFirst());
-    gateway = createGateway(gatewayEnvironment);
-  }
-
-  private GatewayDelivery createGateway(SimulatedEnvironment environment) {
-    return new GatewayDelivery(
-        environment, SETTINGS, new LeaderTracker(environment, SETTINGS), this, () -> GATEWAYS);
+  Gateway startGateway(int index) {
+    SimulatedEnvironment environment = simulation.startNode(GATEWAYS.get(index));
+    return new Gateway(
+        environment,
+        new GatewayDelivery(
+            environment, SETTINGS, new LeaderTracker(environment, SETTINGS), this, () -> GATEWAYS));
   }
 
   /**
@@ -342,8 +343,8 @@ public final class DispatchFixture implements BatterySink {
         batteryId,
         new BatteryState(simulation.getRandom().nextLong()),
         200,
-        (session, state) ->
-            gateway.recordStatus(
+        (delivery, session, state) ->
+            delivery.recordStatus(
                 session,
                 state.getBootId(),
                 getUptimeMillis(),
@@ -357,8 +358,8 @@ public final class DispatchFixture implements BatterySink {
         batteryId,
         inverter.state,
         1000,
-        (session, state) -> {
-          gateway.recordStatus(
+        (delivery, session, state) -> {
+          delivery.recordStatus(
               session,
               state.getBootId(),
               getUptimeMillis(),
@@ -366,7 +367,7 @@ public final class DispatchFixture implements BatterySink {
               inverter.extension);
           int joules = inverter.advanceSecond(getUptimeMillis());
           if (inverter.sendsReadings) {
-            gateway.recordReading(
+            delivery.recordReading(
                 session,
                 simulation.getTimeMillis() / 1000 - 1,
                 joules,
@@ -376,31 +377,36 @@ public final class DispatchFixture implements BatterySink {
   }
 
   private void connectBattery(
-      String batteryId,
-      BatteryState state,
-      int reportIntervalMillis,
-      BiConsumer<BatterySession, BatteryState> reporter) {
+      String batteryId, BatteryState state, int reportIntervalMillis, Reporter reporter) {
     disconnectBattery(batteryId);
-    gateway.lookUpBattery(
-        batteryId,
-        enrolment -> {
-          BatterySession session = gateway.attach(enrolment.orElseThrow(), batteries.size());
-          var battery =
-              new AttachedBattery(
-                  state,
-                  session,
-                  gatewayEnvironment.scheduleRepeating(
-                      reportIntervalMillis * 1_000_000L, () -> reporter.accept(session, state)));
-          batteries.add(battery);
-          batteryById.put(batteryId, battery);
-        });
+    Gateway target = gateway;
+    target
+        .delivery()
+        .lookUpBattery(
+            batteryId,
+            enrolment -> {
+              BatterySession session =
+                  target.delivery().attach(enrolment.orElseThrow(), batteries.size());
+              var battery =
+                  new AttachedBattery(
+                      state,
+                      target,
+                      session,
+                      target
+                          .environment()
+                          .scheduleRepeating(
+                              reportIntervalMillis * 1_000_000L,
+                              () -> reporter.sendReport(target.delivery(), session, state)));
+              batteries.add(battery);
+              batteryById.put(batteryId, battery);
+            });
   }
 
   void disconnectBattery(String batteryId) {
     AttachedBattery battery = batteryById.remove(batteryId);
     if (battery != null) {
       battery.statusTask().cancel();
-      gateway.detach(battery.session());
+      battery.gateway().delivery().detach(battery.session());
     }
   }
 
@@ -421,15 +427,19 @@ public final class DispatchFixture implements BatterySink {
     setpoint.copyFrom(view);
     ConfirmationResult result =
         batteries.get(session.getHandle()).state().applySetpoint(setpoint, getUptimeMillis());
-    gatewayEnvironment.schedule(
-        confirmationDelayMillis * 1_000_000L,
-        () ->
-            gateway.recordConfirmation(
-                session,
-                setpoint.bootId(),
-                setpoint.setpointIndex(),
-                setpoint.applyByUptimeMillis(),
-                result));
+    getGateway(session)
+        .environment()
+        .schedule(
+            confirmationDelayMillis * 1_000_000L,
+            () ->
+                getGateway(session)
+                    .delivery()
+                    .recordConfirmation(
+                        session,
+                        setpoint.bootId(),
+                        setpoint.setpointIndex(),
+                        setpoint.applyByUptimeMillis(),
+                        result));
     return true;
   }
 
@@ -437,15 +447,19 @@ public final class DispatchFixture implements BatterySink {
   public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
     if (!dropsRenewals
         && !batteries.get(session.getHandle()).state().renewLease(renewal, getUptimeMillis())) {
-      gatewayEnvironment.schedule(
-          confirmationDelayMillis * 1_000_000L,
-          () ->
-              gateway.recordConfirmation(
-                  session,
-                  renewal.bootId(),
-                  renewal.setpointIndex(),
-                  renewal.holdUntilUptimeMillis(),
-                  ConfirmationResult.EXPIRED));
+      getGateway(session)
+          .environment()
+          .schedule(
+              confirmationDelayMillis * 1_000_000L,
+              () ->
+                  getGateway(session)
+                      .delivery()
+                      .recordConfirmation(
+                          session,
+                          renewal.bootId(),
+                          renewal.setpointIndex(),
+                          renewal.holdUntilUptimeMillis(),
+                          ConfirmationResult.EXPIRED));
     }
   }
 
@@ -458,7 +472,13 @@ public final class DispatchFixture implements BatterySink {
         .filter(entry -> entry.getValue().session().equals(session))
         .map(Map.Entry::getKey)
         .findFirst()
-        .ifPresent(batteryId -> gatewayEnvironment.execute(() -> disconnectBattery(batteryId)));
+        .ifPresent(
+            batteryId ->
+                getGateway(session).environment().execute(() -> disconnectBattery(batteryId)));
+  }
+
+  private Gateway getGateway(BatterySession session) {
+    return batteries.get(session.getHandle()).gateway();
   }
 
   long getUptimeMillis() {

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.function.IntUnaryOperator;
 
 /** A battery whose output follows its setpoint late, gradually, partly or not at all. */
-final class TestInverter {
+class TestInverter {
   final BatteryState state = new BatteryState(1);
   int delaySeconds = 1;
   int rampWattsPerSecond = 10_000;

@@ -174,7 +174,8 @@ final class ResponseMonitor extends FailureDetector {
       motion = Motion.FOLLOWING;
       isStepIsolated = false;
       outputWatts = findNearestWatts(predictWatts());
-      updateStep(second);
+      // A battery that arrives with a setpoint has had most of its time at another gateway.
+      updateStep(second - USUAL_RESPONSE_SECONDS + 2 * TOLERANCE_SECONDS);
       isStepIsolated = false;
     } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
       updateMotion(endsRun);
@@ -491,7 +492,9 @@ final class ResponseMonitor extends FailureDetector {
       return;
     }
     long sign = Integer.signum(commandWatts);
-    if (isUnresponsive() || (maxGain < LIMITED_GAIN && sign != 0)) {
+    // A battery that may only be slow keeps its setpoint, or it would later respond to both.
+    boolean isFixed = isResponseMeasured ? isUnresponsive() : motion == Motion.FIXED;
+    if (isFixed || (maxGain < LIMITED_GAIN && sign != 0)) {
       limitedUntilSecond = lastSecond + LIMIT_REPORT_SECONDS;
       limitWatts = Math.clamp(sign * getSteadyWatts(), MIN_WATTS, Integer.MAX_VALUE);
     } else if (LIMITED_GAIN * sign * outputWatts > (long) GAIN_SCALE * limitWatts) {

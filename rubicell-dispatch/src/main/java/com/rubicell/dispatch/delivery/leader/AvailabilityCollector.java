@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import java.util.function.Consumer;
 import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -16,13 +17,6 @@ import java.util.List;
  * matter when it moves between gateways.
  */
 final class AvailabilityCollector {
-  /**
-   * A region's best reported states.
-   *
-   * @param rosterCounts for each offset, the number of rosters that list it
-   */
-  private record MergedRosters(byte[] states, short[] rosterCounts) {}
-
   /** What becomes of a battery that no roster lists as online. */
   private enum AbsenceRule {
     /** A gateway's first roster is on its way. */
@@ -57,16 +51,25 @@ final class AvailabilityCollector {
   void applyDelta(OffsetValues.Delta delta, ReportedGateway gateway) {
     int regionIndex = delta.regionIndex();
     journaledRegions.clear(regionIndex);
-    MergedRosters merged = mergedByRegion.get(regionIndex);
-    if (merged != null
-        && (gateway.service != Service.NORMAL
-            || !updateStates(merged, delta, gateway.getRegion(regionIndex).states))) {
-      mergedByRegion.remove(regionIndex);
-    }
+    updateRegion(
+        regionIndex,
+        merged -> merged.applyDelta(delta, gateway.getRegion(regionIndex).states, gateway.service));
   }
 
-  void invalidateAllRegions() {
-    mergedByRegion.clear();
+  /** Changes the service of {@code gateway}. One that is about to be removed counts as failed. */
+  void setService(ReportedGateway gateway, Service service) {
+    Service oldService = gateway.service;
+    gateway.service = service;
+    for (int regionIndex : mergedByRegion.keySet().toIntArray()) {
+      updateRegion(
+          regionIndex,
+          merged -> merged.changeService(gateway.getRegion(regionIndex).states, oldService, service));
+    }
+    recheckAllRegions();
+  }
+
+  /** Compares every region with the journal again. */
+  void recheckAllRegions() {
     journaledRegions.clear();
   }
 
@@ -79,42 +82,23 @@ final class AvailabilityCollector {
         journaledRegions.set(regionIndex, rule == AbsenceRule.OFFLINE);
         byte[] journaledStates = journaled.getAvailability(regionIndex);
         MergedRosters merged = mergedByRegion.get(regionIndex);
-        if (merged == null || merged.states().length != journaledStates.length) {
+        if (merged == null || merged.getBestStates().length != journaledStates.length) {
           merged = mergeRosters(regionIndex, journaledStates.length, gateways);
           mergedByRegion.put(regionIndex, merged);
         }
-        findChanges(regionIndex, merged.states(), journaledStates, rule, changes);
+        findChanges(regionIndex, merged.getBestStates(), journaledStates, rule, changes);
       }
     }
     return changes.createEntries(AvailabilityEntry::new);
   }
 
-  /** Returns false if the result depends on another roster's state, which is not kept here. */
-  private static boolean updateStates(
-      MergedRosters merged, OffsetValues.Delta delta, OffsetValues previous) {
-    byte[] states = merged.states();
-    short[] rosterCounts = merged.rosterCounts();
-    for (int offset : delta.removedOffsets()) {
-      if (offset >= states.length || --rosterCounts[offset] > 0) {
-        return false;
-      }
-      states[offset] = RegionAvailability.OFFLINE;
+  private void updateRegion(int regionIndex, Consumer<MergedRosters> update) {
+    MergedRosters merged = mergedByRegion.get(regionIndex);
+    if (merged != null && merged.isUpdatable()) {
+      update.accept(merged);
+    } else {
+      mergedByRegion.remove(regionIndex);
     }
-    OffsetValues changes = delta.addedOrChanged();
-    for (int row = 0; row < changes.offsets().length; row++) {
-      int offset = changes.offsets()[row];
-      if (offset >= states.length) {
-        return false;
-      } else if (!previous.containsOffset(offset)) {
-        rosterCounts[offset]++;
-        states[offset] = RegionAvailability.selectBetter(states[offset], changes.values()[row]);
-      } else if (rosterCounts[offset] == 1) {
-        states[offset] = changes.values()[row];
-      } else {
-        return false;
-      }
-    }
-    return true;
   }
 
   private static AbsenceRule selectAbsenceRule(
@@ -135,26 +119,11 @@ final class AvailabilityCollector {
 
   private static MergedRosters mergeRosters(
       int regionIndex, int batteryCount, List<ReportedGateway> gateways) {
-    byte[] states = new byte[batteryCount];
-    short[] rosterCounts = new short[batteryCount];
+    var merged = new MergedRosters(batteryCount);
     for (ReportedGateway gateway : gateways) {
-      if (gateway.service == Service.FAILED) {
-        continue;
-      }
-      boolean isDeprioritized = gateway.service == Service.DEPRIORITIZED;
-      OffsetValues roster = gateway.getRegion(regionIndex).states;
-      int[] offsets = roster.offsets();
-      for (int row = 0; row < offsets.length && offsets[row] < batteryCount; row++) {
-        int offset = offsets[row];
-        byte state = roster.values()[row];
-        rosterCounts[offset]++;
-        states[offset] =
-            RegionAvailability.selectBetter(
-                states[offset],
-                isDeprioritized ? RegionAvailability.markDeprioritized(state) : state);
-      }
+      merged.changeService(gateway.getRegion(regionIndex).states, Service.FAILED, gateway.service);
     }
-    return new MergedRosters(states, rosterCounts);
+    return merged;
   }
 
   private static void findChanges(

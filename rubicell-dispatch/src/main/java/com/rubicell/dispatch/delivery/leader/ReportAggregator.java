@@ -34,23 +34,22 @@ final class ReportAggregator {
 
   void removeGateway(GatewayKey key) {
     telemetry.removeGateway(getGateway(key));
+    availability.setService(getGateway(key), Service.FAILED);
     gatewayByKey.remove(key);
     updateGatewayList();
-    availability.invalidateAllRegions();
   }
 
   void setStatus(GatewayKey key, Service service, boolean hasRecentSummaries) {
     ReportedGateway gateway = getGateway(key);
     if (service != gateway.service) {
-      gateway.service = service;
-      availability.invalidateAllRegions();
+      availability.setService(gateway, service);
     }
     telemetry.setRecentSummaries(gateway, hasRecentSummaries);
   }
 
   /** A moved battery keeps its availability, although no roster of its new region may list it. */
   void recheckAvailability() {
-    availability.invalidateAllRegions();
+    availability.recheckAllRegions();
   }
 
   /** Call it with each delivery that the ledger has opened or superseded, before its results. */

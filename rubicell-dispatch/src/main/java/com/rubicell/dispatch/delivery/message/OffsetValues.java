@@ -23,8 +23,10 @@ public record OffsetValues(int[] offsets, byte[] values) {
     return new OffsetValues(offsets, new byte[offsets.length]);
   }
 
-  public boolean containsOffset(int offset) {
-    return Arrays.binarySearch(offsets, offset) >= 0;
+  /** Returns 0 if {@code offset} is absent. */
+  public byte getValue(int offset) {
+    int row = Arrays.binarySearch(offsets, offset);
+    return row < 0 ? 0 : values[row];
   }
 
   /** Returns the delta that turns {@code previous} into these values. */

@@ -14,13 +14,18 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Threads that do the encoding, TLS and system calls of a dispatch node's links to gateways, which
@@ -37,7 +42,66 @@ final class LinkThreads {
   /** Further messages are dropped while this many wait for a thread in one direction. */
   static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
 
-  private record Worker(EventLoop eventLoop, PeerLinks links) {}
+  /** After this long, a thread reads its sockets before it builds more bulk messages. */
+  private static final long TIME_SLICE_NANOS = 300_000;
+
+  private record Send(NodeId destination, Supplier<Message> builder) {}
+
+  /** One thread. Its control messages pass its bulk messages, which can take 20 ms together. */
+  private final class Worker {
+    private final EventLoop eventLoop;
+    private final PeerLinks links;
+    private final Queue<Send> controlSends = new ConcurrentLinkedQueue<>();
+    private final Queue<Send> bulkSends = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+    private final Runnable timeSlice = this::runTimeSlice;
+
+    Worker(EventLoop eventLoop, PeerLinks links) {
+      this.eventLoop = eventLoop;
+      this.links = links;
+    }
+
+    void addSend(Lane lane, Send send) {
+      (lane == Lane.BULK ? bulkSends : controlSends).add(send);
+      if (isScheduled.compareAndSet(false, true)) {
+        try {
+          eventLoop.execute(timeSlice);
+        } catch (RejectedExecutionException expected) {
+          // The node is stopping.
+        }
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // failureHandler gets a task's failure.
+    private void runTimeSlice() {
+      long endNanos = System.nanoTime() + TIME_SLICE_NANOS;
+      while (!controlSends.isEmpty() || System.nanoTime() - endNanos < 0) {
+        Send send = pollSend();
+        if (send == null) {
+          isScheduled.set(false);
+          if ((controlSends.isEmpty() && bulkSends.isEmpty())
+              || !isScheduled.compareAndSet(false, true)) {
+            return;
+          }
+          continue;
+        }
+        sendPermits.release();
+        try {
+          links.send(send.destination(), send.builder().get());
+        } catch (RuntimeException | Error e) {
+          failureHandler.accept(e);
+        }
+      }
+      if (!eventLoop.isShuttingDown()) {
+        eventLoop.schedule(timeSlice, 0, TimeUnit.NANOSECONDS);
+      }
+    }
+
+    private @Nullable Send pollSend() {
+      Send send = controlSends.poll();
+      return send == null ? bulkSends.poll() : send;
+    }
+  }
 
   private final List<Worker> workers = new ArrayList<>();
   private final Map<LinkKey, Worker> workerByLink = new ConcurrentHashMap<>();
@@ -61,7 +125,7 @@ final class LinkThreads {
               eventLoop,
               linksFactory.apply(
                   eventLoop, (source, frame) -> receiveMessage(frameDecoder.apply(source, frame))));
-      worker.links().setAcceptListener(key -> workerByLink.put(key, worker));
+      worker.links.setAcceptListener(key -> workerByLink.put(key, worker));
       workers.add(worker);
     }
   }
@@ -93,8 +157,8 @@ final class LinkThreads {
   /** Takes a channel that is registered with one of these threads. */
   void acceptChannel(Channel channel) {
     for (Worker worker : workers) {
-      if (worker.eventLoop().equals(channel.eventLoop())) {
-        worker.links().acceptChannel(channel);
+      if (worker.eventLoop.equals(channel.eventLoop())) {
+        worker.links.acceptChannel(channel);
       }
     }
   }
@@ -104,29 +168,15 @@ final class LinkThreads {
         workerByLink.getOrDefault(
             new LinkKey(destination, lane), workers.get(destination.index() % workers.size()));
     if (!sendPermits.tryAcquire()) {
-      worker.links().countDroppedMessage();
+      worker.links.countDroppedMessage();
       return;
     }
-    try {
-      worker
-          .eventLoop()
-          .execute(
-              () -> {
-                sendPermits.release();
-                try {
-                  worker.links().send(destination, builder.get());
-                } catch (RuntimeException | Error e) {
-                  failureHandler.accept(e);
-                }
-              });
-    } catch (RejectedExecutionException expected) {
-      // The node is stopping.
-    }
+    worker.addSend(lane, new Send(destination, builder));
   }
 
   private void receiveMessage(Runnable handlerCall) {
     if (!receiveQueue.offerTask(handlerCall)) {
-      workers.getFirst().links().countDroppedMessage();
+      workers.getFirst().links.countDroppedMessage();
     }
   }
 }

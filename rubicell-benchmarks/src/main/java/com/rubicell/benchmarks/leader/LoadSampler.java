@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Samples the CPU time of the replicas' threads once a second, from Linux's statistics. */
@@ -17,11 +18,11 @@ final class LoadSampler {
   private static final Map<String, String> GROUP_BY_PREFIX =
       Map.of("node", "node", "links", "links", "report", "worker", "Z", "gc", "Fork", "split");
 
-  private record NodeThreadLoad(long cpuMillis, long maxTaskMillis) {}
+  private record Sample(Map<String, Long> valueByGroup, long maxTaskMillis) {}
 
   private final LocalCluster cluster;
-  private final Map<String, Long> previousNanosByKey = new TreeMap<>();
-  private final List<NodeThreadLoad> nodeThreadLoads = new ArrayList<>();
+  private final Map<String, Long> previousTotalByKey = new TreeMap<>();
+  private final List<Sample> samples = new ArrayList<>();
 
   LoadSampler(LocalCluster cluster) {
     this.cluster = cluster;
@@ -47,13 +48,14 @@ final class LoadSampler {
     }
     long benchmarkNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     millisByGroup.put("benchmark", computeDeltaMillis("benchmark", benchmarkNanos));
+    millisByGroup.put("packets", computeDelta("packets", countTcpSegments()));
     long maxTaskMillis =
         cluster
             .fetchStatus(List.of(leader))
             .getReport(leader)
             .at("/node_thread/max_task_ms")
             .asLong();
-    nodeThreadLoads.add(new NodeThreadLoad(millisByGroup.getOrDefault("node", 0L), maxTaskMillis));
+    samples.add(new Sample(millisByGroup, maxTaskMillis));
     return String.format(
         Locale.ROOT,
         "leader=%s %s max_task_ms=%d rss_mb=%d",
@@ -65,12 +67,23 @@ final class LoadSampler {
 
   /** Summarizes a range of the samples. A sample's longest task may be up to 4 s old. */
   String describeNodeThread(int startIndex, int endIndex) {
-    List<NodeThreadLoad> loads = nodeThreadLoads.subList(startIndex, endIndex);
+    List<Sample> selected = samples.subList(startIndex, endIndex);
+    ToDoubleFunction<String> mean =
+        group ->
+            selected.stream()
+                .mapToLong(sample -> sample.valueByGroup().getOrDefault(group, 0L))
+                .average()
+                .orElse(0);
     return String.format(
         Locale.ROOT,
-        "busy_percent=%.0f max_task_ms=%d",
-        loads.stream().mapToLong(NodeThreadLoad::cpuMillis).average().orElse(0) / 10,
-        loads.stream().mapToLong(NodeThreadLoad::maxTaskMillis).max().orElse(0));
+        "busy_percent=%.0f max_task_ms=%d node_wait=%.0f links=%.0f worker=%.0f followers=%.0f packets=%.0f",
+        mean.applyAsDouble("node") / 10,
+        selected.stream().mapToLong(Sample::maxTaskMillis).max().orElse(0),
+        mean.applyAsDouble("node_wait"),
+        mean.applyAsDouble("links"),
+        mean.applyAsDouble("worker"),
+        mean.applyAsDouble("followers"),
+        mean.applyAsDouble("packets"));
   }
 
   private void addThread(Path task, boolean isLeader, Map<String, Long> millisByGroup) {
@@ -94,8 +107,22 @@ final class LoadSampler {
     }
   }
 
+  /** Returns the segments that were sent in this network namespace. */
+  private static long countTcpSegments() throws IOException {
+    List<List<String>> rows =
+        Files.readAllLines(Path.of("/proc/net/snmp")).stream()
+            .filter(line -> line.startsWith("Tcp:"))
+            .map(line -> List.of(line.split(" ", -1)))
+            .toList();
+    return Long.parseLong(rows.get(1).get(rows.get(0).indexOf("OutSegs")));
+  }
+
   private long computeDeltaMillis(String key, long totalNanos) {
-    Long previousNanos = previousNanosByKey.put(key, totalNanos);
-    return previousNanos == null ? 0 : (totalNanos - previousNanos) / 1_000_000;
+    return computeDelta(key, totalNanos) / 1_000_000;
+  }
+
+  private long computeDelta(String key, long total) {
+    Long previousTotal = previousTotalByKey.put(key, total);
+    return previousTotal == null ? 0 : total - previousTotal;
   }
 }

@@ -2,21 +2,19 @@ package com.rubicell.gateway.delivery;
 
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.delivery.message.BarrierReport;
+import com.rubicell.dispatch.delivery.message.BarrierReportPacer;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
-import com.rubicell.protocol.NodeId;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntFunction;
 
-/** Tells the replicas which instructions this gateway allows them to acknowledge. */
+/** Tells the leader which instructions this gateway allows it to acknowledge. */
 final class BarrierReporter {
   /** Includes each region that has an announcement, or a superseded setpoint in flight. */
   final BitSet regionIndexes = new BitSet();
@@ -25,7 +23,7 @@ final class BarrierReporter {
   private final BitSet activeRegionIndexes = new BitSet();
 
   private final Environment environment;
-  private final ClusterSettings settings;
+  private final BarrierReportPacer pacer = new BarrierReportPacer();
   private final GatewayClock clock;
   private final LeaderTracker leaderTracker;
   private final List<GatewayRegion> regions;
@@ -35,21 +33,18 @@ final class BarrierReporter {
   private long appliedIndex;
   private long announcementTerm;
   private long announcementIndex;
-  private long broadcastSequence;
   private long heldUntilMillis;
   private long timerMillis = Long.MAX_VALUE;
   private boolean isCheckScheduled;
 
   BarrierReporter(
       Environment environment,
-      ClusterSettings settings,
       GatewayClock clock,
       LeaderTracker leaderTracker,
       List<GatewayRegion> regions,
       BatterySink sink,
       long incarnation) {
     this.environment = environment;
-    this.settings = settings;
     this.clock = clock;
     this.leaderTracker = leaderTracker;
     this.regions = regions;
@@ -68,7 +63,8 @@ final class BarrierReporter {
         activeRegionIndexes.clear(index);
       }
     }
-    sendIfChanged();
+    updateReport(nowMillis);
+    pacer.recordSend(nowMillis);
     return report;
   }
 
@@ -113,6 +109,7 @@ final class BarrierReporter {
    */
   void handleAnnouncement(
       InstructionAnnouncement announcement, IntFunction<GatewayRegion> regionByIndex) {
+    pacer.handleAnnouncement(announcement);
     long knownIndex = Math.max(appliedIndex, announcementIndex);
     if (announcement.term() == announcementTerm
         && announcement.previousIndex() <= knownIndex
@@ -152,21 +149,6 @@ final class BarrierReporter {
     }
   }
 
-  /**
-   * Sends the report to the followers, which need it only to answer retries and after an election.
-   */
-  void broadcastReport() {
-    if (broadcastSequence < report.sequence()) {
-      broadcastSequence = report.sequence();
-      Optional<NodeId> leader = leaderTracker.findLeader(JournalIds.DISPATCH);
-      for (NodeId replica : settings.getDispatchReplicas()) {
-        if (!leader.equals(Optional.of(replica))) {
-          environment.send(replica, report);
-        }
-      }
-    }
-  }
-
   private void removeAnnouncements(long entryIndex) {
     long nowMillis = clock.getNowMillis();
     for (int index = regionIndexes.nextSetBit(0);
@@ -178,6 +160,17 @@ final class BarrierReporter {
 
   private void sendIfChanged() {
     long nowMillis = clock.getNowMillis();
+    updateReport(nowMillis);
+    if (pacer.getDueMillis() <= nowMillis) {
+      pacer.recordSend(nowMillis);
+      leaderTracker
+          .findLeader(JournalIds.DISPATCH)
+          .ifPresent(leader -> environment.send(leader, report));
+    }
+    scheduleTimer(pacer.getDueMillis());
+  }
+
+  private void updateReport(long nowMillis) {
     boolean isHeld = nowMillis < heldUntilMillis;
     long nextCheckMillis = isHeld ? heldUntilMillis : Long.MAX_VALUE;
     List<DeliveryKey> oldestInFlight = new ArrayList<>();
@@ -224,9 +217,7 @@ final class BarrierReporter {
               activeRegions);
     }
     if (isUrgent) {
-      leaderTracker
-          .findLeader(JournalIds.DISPATCH)
-          .ifPresent(leader -> environment.send(leader, report));
+      pacer.recordChange();
     }
     sink.setInputUrgent(!oldestInFlight.isEmpty());
     scheduleTimer(nextCheckMillis);

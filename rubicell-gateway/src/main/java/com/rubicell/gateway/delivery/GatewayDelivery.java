@@ -75,8 +75,7 @@ public final class GatewayDelivery implements EnrolmentView {
     incarnation = environment.getRandom().nextLong();
     clock = new GatewayClock(environment, settings);
     barrierReporter =
-        new BarrierReporter(
-            environment, settings, clock, leaderTracker, regions, sink, incarnation);
+        new BarrierReporter(environment, clock, leaderTracker, regions, sink, incarnation);
     examiner = new SessionExaminer(clock, settings.deliveryWindowMillis());
     reporter =
         new GatewayReporter(
@@ -106,7 +105,6 @@ public final class GatewayDelivery implements EnrolmentView {
         () -> {
           reporter.handleTick();
           revoker.removeExpiredLeases();
-          barrierReporter.broadcastReport();
         });
     leaderTracker.track(JournalIds.DISPATCH, this::requestGrant);
   }

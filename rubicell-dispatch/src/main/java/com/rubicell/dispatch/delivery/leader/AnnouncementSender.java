@@ -5,6 +5,7 @@ import com.rubicell.protocol.Environment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Sends the {@link InstructionAnnouncement}s of one leadership. */
 final class AnnouncementSender {
@@ -44,14 +45,20 @@ final class AnnouncementSender {
   }
 
   private void sendAnnouncement() {
+    List<GatewayKey> gateways = barrier.getRegisteredGateways();
+    long intervalNanos = INTERVAL_NANOS_PER_GATEWAY * gateways.size();
     var announcement =
         new InstructionAnnouncement(
-            term, sentIndex, appendedIndex, unsentCount, unsentRegions.stream().toArray());
+            term,
+            sentIndex,
+            appendedIndex,
+            unsentCount,
+            unsentRegions.stream().toArray(),
+            (int) TimeUnit.NANOSECONDS.toMillis(intervalNanos));
     sentIndex = appendedIndex;
     unsentRegions.clear();
     unsentCount = 0;
-    List<GatewayKey> gateways = barrier.getRegisteredGateways();
-    nextRoundNanos = environment.getMonotonicNanos() + INTERVAL_NANOS_PER_GATEWAY * gateways.size();
+    nextRoundNanos = environment.getMonotonicNanos() + intervalNanos;
     for (GatewayKey gateway : gateways) {
       environment.send(gateway.getNodeId(), announcement);
     }

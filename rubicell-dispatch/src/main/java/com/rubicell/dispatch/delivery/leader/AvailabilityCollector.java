@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import java.util.function.Consumer;
 import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Finds the differences between the gateways' rosters and the journaled availability.
@@ -63,7 +63,8 @@ final class AvailabilityCollector {
     for (int regionIndex : mergedByRegion.keySet().toIntArray()) {
       updateRegion(
           regionIndex,
-          merged -> merged.changeService(gateway.getRegion(regionIndex).states, oldService, service));
+          merged ->
+              merged.changeService(gateway.getRegion(regionIndex).states, oldService, service));
     }
     recheckAllRegions();
   }

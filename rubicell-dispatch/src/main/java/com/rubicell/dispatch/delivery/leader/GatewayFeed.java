@@ -58,6 +58,7 @@ final class GatewayFeed {
   private int grantAgeMillis = Integer.MAX_VALUE;
   private boolean hasFailed;
   private int batteryCount;
+  private long setpointNanos;
   private long sentIndex;
   private long grantedIndex;
   private long acknowledgedIndex;
@@ -80,6 +81,7 @@ final class GatewayFeed {
     this.host = host;
 
     this.environment = environment;
+    setpointNanos = environment.getMonotonicNanos();
     this.feedId = state.getAppliedIndex();
     // A gateway that lacks this change reports a gap, and then gets only the changes that it lacks.
     sentIndex = state.getFleetChangeIndex();
@@ -182,6 +184,11 @@ final class GatewayFeed {
     return sentIndex < state.getAppliedIndex();
   }
 
+  /** Returns whether an update had setpoints after {@code timeNanos}. */
+  boolean hasSentSetpointsSince(long timeNanos) {
+    return setpointNanos - timeNanos > 0;
+  }
+
   /** Makes the next update start after {@code index}, or earlier. */
   void rewindTo(long index) {
     sentIndex = Math.min(sentIndex, index);
@@ -241,6 +248,9 @@ final class GatewayFeed {
     Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
     unsentReceipt = Optional.empty();
     sentIndex = index;
+    if (!setpoints.isEmpty()) {
+      setpointNanos = environment.getMonotonicNanos();
+    }
     environment.sendDeferred(
         key.getNodeId(),
         () ->

@@ -3,7 +3,6 @@ package com.rubicell.dispatch.delivery.leader;
 import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.RegionAvailability;
-import java.util.Arrays;
 
 /**
  * The best state that any gateway reports for each battery of one region. It also keeps the others,
@@ -12,7 +11,9 @@ import java.util.Arrays;
 final class MergedRosters {
   private final byte[] bestStates;
 
-  /** For each offset, up to four states, one in each byte. An unused byte is 0, which is offline. */
+  /**
+   * For each offset, up to four states, one in each byte. An unused byte is 0, which is offline.
+   */
   private final int[] reportedStates;
 
   /** Whether a fifth state of some battery counts only in {@link #bestStates}. */
@@ -38,13 +39,15 @@ final class MergedRosters {
     int[] offsets = roster.offsets();
     byte[] states = roster.values();
     for (int row = 0; row < offsets.length; row++) {
-      replaceState(offsets[row], limitState(states[row], oldService), limitState(states[row], newService));
+      replaceState(
+          offsets[row], limitState(states[row], oldService), limitState(states[row], newService));
     }
   }
 
   void applyDelta(OffsetValues.Delta delta, OffsetValues oldRoster, Service service) {
     for (int offset : delta.removedOffsets()) {
-      replaceState(offset, limitState(oldRoster.getValue(offset), service), RegionAvailability.OFFLINE);
+      replaceState(
+          offset, limitState(oldRoster.getValue(offset), service), RegionAvailability.OFFLINE);
     }
     OffsetValues changes = delta.addedOrChanged();
     for (int row = 0; row < changes.offsets().length; row++) {

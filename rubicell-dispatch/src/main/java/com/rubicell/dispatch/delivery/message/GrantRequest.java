@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.message;
 
+import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 
@@ -18,4 +19,10 @@ public record GrantRequest(
     long appliedIndex,
     boolean hasGap,
     BarrierReport barrierReport)
-    implements Message {}
+    implements Message {
+  /** A request and a grant then carry each other's TCP acknowledgement. */
+  @Override
+  public Lane getLane() {
+    return Lane.BULK;
+  }
+}

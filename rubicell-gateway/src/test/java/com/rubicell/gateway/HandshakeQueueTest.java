@@ -23,15 +23,19 @@ class HandshakeQueueTest {
   }
 
   @Test
-  void startsTheNewestFirstAndOnlyWithSpareTime() {
+  void startsInOrderButOverdueOnesLastAndOnlyWithSpareTime() {
     addHandshake("first");
     addHandshake("second");
+    advanceSeconds(HandshakeQueue.OVERDUE_SECONDS);
+    addHandshake("third");
+    addHandshake("fourth");
     advanceSeconds(1);
     assertEquals(List.of(), startedNames);
 
     canStart = true;
     advanceSeconds(1);
-    assertEquals(List.of("second", "first"), startedNames);
+    advanceSeconds(1);
+    assertEquals(List.of("third", "fourth", "second", "first"), startedNames);
   }
 
   @Test

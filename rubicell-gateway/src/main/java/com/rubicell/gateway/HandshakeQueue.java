@@ -28,7 +28,7 @@ final class HandshakeQueue {
   /** The mean time between two starts covers about this many, and so several fan-outs. */
   private static final int MEAN_SAMPLE_COUNT = 512;
 
-  private static final int RETRY_INTERVAL_MILLIS = 2;
+  private static final int RETRY_INTERVAL_MILLIS = 5;
 
   private record Entry(Runnable starter, ChannelFutureListener closeListener, long arrivalNanos) {}
 
@@ -80,7 +80,8 @@ final class HandshakeQueue {
 
   private static boolean hasWaited(SequencedMap<Channel, Entry> map, int seconds, long nowNanos) {
     return !map.isEmpty()
-        && nowNanos - map.firstEntry().getValue().arrivalNanos() > TimeUnit.SECONDS.toNanos(seconds);
+        && nowNanos - map.firstEntry().getValue().arrivalNanos()
+            > TimeUnit.SECONDS.toNanos(seconds);
   }
 
   private void startNext() {

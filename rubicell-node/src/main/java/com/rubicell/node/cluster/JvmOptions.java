@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The default JVM options of a node. They are written to {@code jvm.options} in its directory,
- * where they can be edited.
+ * where they can be edited. See journal/jvm-tuning.md.
  */
 public final class JvmOptions {
   static final String FILE_NAME = "jvm.options";
@@ -19,29 +19,52 @@ public final class JvmOptions {
   public static final List<String> NO_SPECULATION_OPTIONS =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
-  /**
-   * A gateway has no election timeout, so it can afford short pauses for a cheaper collector. The
-   * small young generation bounds them while sessions start. See journal/jvm-tuning.md.
-   */
-  private static final List<String> GATEWAY_OPTIONS =
+  /** Halves the optimizing compiler's time, which exceeds the node thread's in the first minute. */
+  private static final List<String> LIMITED_INLINING_OPTIONS =
+      List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000");
+
+  /** The class archive has ZGC's object layout, so it cannot be used with these. */
+  private static final List<String> COMPACT_HEAP_OPTIONS =
       List.of(
           "-XX:+UseG1GC",
-          "-XX:ParallelGCThreads=1",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:MaxTenuringThreshold=2",
-          "-XX:GCTimeRatio=3",
-          "-XX:G1HeapRegionSize=2m",
-          "-Xmn20m",
-          "-Xms96m",
-          "-Xmx6g",
-          "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+UseCompressedOops",
-          "-XX:SharedArchiveFile=",
+          "-XX:SharedArchiveFile=");
+
+  /**
+   * A gateway has no election timeout, so it can afford short pauses for a cheaper collector. The
+   * small young generation bounds them while sessions start. Marking starts above the occupancy
+   * that it leaves, or it would repeat continuously.
+   */
+  private static final List<String> GATEWAY_HEAP_OPTIONS =
+      List.of(
+          "-XX:ParallelGCThreads=2",
           "-XX:CICompilerCount=2",
-          "-XX:MaxInlineLevel=6",
-          "-XX:FreqInlineSize=120",
-          "-XX:InlineSmallCode=1000");
+          "-XX:MaxGCPauseMillis=30",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:SurvivorRatio=4",
+          "-XX:G1HeapRegionSize=2m",
+          "-XX:GCTimeRatio=1",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=70",
+          "-XX:MinHeapFreeRatio=45",
+          "-XX:MaxHeapFreeRatio=60",
+          "-XX:+UseTransparentHugePages",
+          "-Xmn36m",
+          "-Xms160m",
+          "-Xmx6g");
+
+  /** Returns the memory of a finished replay. */
+  private static final List<String> SETTLER_HEAP_OPTIONS =
+      List.of(
+          "-XX:ParallelGCThreads=4",
+          "-XX:MaxNewSize=192m",
+          "-XX:GCTimeRatio=3",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40",
+          "-XX:G1PeriodicGCInterval=20000",
+          "-Xms64m",
+          "-Xmx12g");
 
   private JvmOptions() {}
 
@@ -87,9 +110,11 @@ public final class JvmOptions {
               "-Xms64m",
               "-Xmx2g"));
     } else if (role == NodeRole.GATEWAY) {
-      options.addAll(GATEWAY_OPTIONS);
+      options.addAll(COMPACT_HEAP_OPTIONS);
+      options.addAll(GATEWAY_HEAP_OPTIONS);
     } else if (role == NodeRole.SETTLER) {
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4", "-Xms64m", "-Xmx12g"));
+      options.addAll(COMPACT_HEAP_OPTIONS);
+      options.addAll(SETTLER_HEAP_OPTIONS);
     } else {
       options.addAll(
           List.of(
@@ -97,7 +122,8 @@ public final class JvmOptions {
               "-XX:ConcGCThreads=2",
               "-XX:CICompilerCount=3",
               "-Xms64m",
-              "-XX:SoftMaxHeapSize=" + selectMinHeapMegabytes(role) + "m",
+              // A replica would collect continuously under 128 MB; see journal/server-cost.md.
+              "-XX:SoftMaxHeapSize=" + (role == NodeRole.API ? "128m" : "256m"),
               // A dispatch replica that took memory back after an idle time would stall a burst.
               role == NodeRole.DISPATCH ? "-XX:-ZUncommit" : "-XX:ZUncommitDelay=10",
               role == NodeRole.DISPATCH ? "-Xmx8g" : "-Xmx6g"));
@@ -106,6 +132,7 @@ public final class JvmOptions {
       // Returns the native memory of finished handshakes and compilations; see
       // journal/gateway-io.md.
       options.add("-XX:TrimNativeHeapInterval=10000");
+      options.addAll(LIMITED_INLINING_OPTIONS);
     }
     if (role == NodeRole.GATEWAY && !sharesFewCores) {
       options.addAll(NO_SPECULATION_OPTIONS);
@@ -127,13 +154,5 @@ public final class JvmOptions {
       options.add("-XX:CompileThresholdScaling=0.05");
     }
     return options;
-  }
-
-  /**
-   * Returns the least soft heap limit. Replicas allocate faster, and would collect continuously
-   * under the lower one; see journal/server-cost.md.
-   */
-  private static int selectMinHeapMegabytes(NodeRole role) {
-    return role == NodeRole.DISPATCH || role == NodeRole.METERING ? 256 : 128;
   }
 }

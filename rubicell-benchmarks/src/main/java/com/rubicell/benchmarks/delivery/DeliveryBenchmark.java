@@ -21,7 +21,6 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.testkit.SimulatedDisk;
 import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +40,7 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Runs three dispatch replicas and the gateways' delivery logic on one thread, in simulated time.
- * It measures the real CPU time of the gateways' tasks, without MQTT, TLS and metering. Tasks take
+ * It measures the real CPU time of the gateways' tasks, without MQTT, TLS and metering. By default, tasks take
  * no simulated time, so the latencies are those of the protocol and the links alone.
  */
 @Command(
@@ -73,10 +72,18 @@ public final class DeliveryBenchmark implements Callable<Integer> {
   @Option(names = "--warm-up-s", description = "Load before the measured time.")
   private int warmUpSeconds = 15;
 
+  @Option(names = "--packet-us", description = "A gateway's time for each socket read or write.")
+  private int packetMicros;
+
+  @Option(
+      names = "--shared-queue-us",
+      description = "The time of each packet in a queue that a gateway's links share.")
+  private int sharedQueueMicros;
+
   private final Simulation simulation = new Simulation(1);
   private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final DeliveryTimes deliveryTimes = new DeliveryTimes();
-  private final IntArrayList ackMillis = new IntArrayList();
+  private final AcknowledgementTimes ackTimes = new AcknowledgementTimes();
   private int refusedCount;
 
   public static void main(String[] arguments) {
@@ -157,7 +164,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
 
   private void connectFleet(List<FleetRow> fleet) {
     for (int index = 0; index < gatewayCount; index++) {
-      gateways.add(new SimulatedGateway(simulation, NodeId.of(NodeRole.GATEWAY, index), SETTINGS));
+      gateways.add(new SimulatedGateway(simulation, NodeId.of(NodeRole.GATEWAY, index), SETTINGS, packetMicros * 1000L, new PacketQueue(sharedQueueMicros * 1000L)));
     }
     for (int first = 0; first < fleet.size(); first += batteriesPerConnection) {
       var hub =
@@ -166,7 +173,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
               gateways.get(first / batteriesPerConnection % gatewayCount),
               fleet.subList(first, Math.min(fleet.size(), first + batteriesPerConnection)),
               hasReleasedFirmware ? StatusExtension.NONE : StatusExtension.ALL_FEATURES,
-              deliveryTimes);
+              deliveryTimes, ackTimes);
       if (first % 10_000 < batteriesPerConnection) {
         simulation.runUntil(hub::isAttached, TIMEOUT);
       }
@@ -177,13 +184,14 @@ public final class DeliveryBenchmark implements Callable<Integer> {
   private void submitInstruction(
       DispatchClient client, ScheduledInstruction instruction, boolean isMeasured) {
     int submissionMillis = getElapsedMillis();
+    int floorMillis = ackTimes.computeFloorMillis(instruction.regionIds(), submissionMillis);
     client.submitInstruction(
         new DispatchRequest.Submit(
             "benchmark", instruction.createRequest(simulation.getTimeMillis()), Optional.empty()),
         outcome -> {
           if (outcome instanceof DispatchReply.Accepted accepted) {
             if (isMeasured) {
-              ackMillis.add(getElapsedMillis() - submissionMillis);
+              ackTimes.addAcknowledgement(getElapsedMillis() - submissionMillis, floorMillis);
               deliveryTimes.addInstruction(
                   accepted.index(), instruction.regionIds(), submissionMillis);
             }
@@ -195,7 +203,9 @@ public final class DeliveryBenchmark implements Callable<Integer> {
 
   private void measureWorkload(int batteryCount, long durationSeconds) {
     long startSentCount = sumGateways(gateway -> gateway.delivery.getStatistics().sentCount());
+    long startExpiredCount = sumGateways(gateway -> gateway.delivery.getStatistics().expiredCount());
     for (SimulatedGateway gateway : gateways) {
+ gateway.probeCount = 0;
       gateway.environment.cpuNanos = 0;
       gateway.environment.allocatedBytes = 0;
       gateway.environment.maxTaskNanos = 0;
@@ -205,20 +215,23 @@ public final class DeliveryBenchmark implements Callable<Integer> {
     double batterySeconds = (double) batteryCount * durationSeconds;
     System.out.printf(
         Locale.ROOT,
-        "For a battery-second: cpu_ns=%.0f allocated_bytes=%.1f setpoints=%.3f writes=%.4f%n",
+        "For a battery-second: cpu_ns=%.0f allocated_bytes=%.1f setpoints=%.3f expired=%.4f probes=%.3f writes=%.4f%n",
         sumGateways(gateway -> gateway.environment.cpuNanos) / batterySeconds,
         sumGateways(gateway -> gateway.environment.allocatedBytes) / batterySeconds,
         (sumGateways(gateway -> gateway.delivery.getStatistics().sentCount()) - startSentCount)
             / batterySeconds,
+        (sumGateways(gateway -> gateway.delivery.getStatistics().expiredCount()) - startExpiredCount) / batterySeconds,
+        sumGateways(gateway -> gateway.probeCount) / batterySeconds,
         sumGateways(gateway -> gateway.writeCount) / batterySeconds);
     simulation.runFor(Duration.ofSeconds(1));
     System.out.printf(
         Locale.ROOT,
         "Median/p99/maximum: ack_ms=%s delivery_ms=%s; refused=%d max_task_ms=%.1f%n",
-        formatPercentiles(ackMillis.intStream()),
+        formatPercentiles(ackTimes.streamAckMillis()),
         formatPercentiles(deliveryTimes.streamWaitMillis()),
         refusedCount,
         gateways.getFirst().environment.maxTaskNanos / 1e6);
+    System.out.println("Means of the slowest 1%: " + ackTimes.describeSlowestPercent());
   }
 
   private long sumGateways(ToLongFunction<SimulatedGateway> figure) {

@@ -10,6 +10,8 @@ import com.rubicell.model.battery.SetpointView;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.Simulation;
+import com.rubicell.testkit.SimulatedEnvironment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,15 +22,37 @@ final class SimulatedGateway implements BatterySink {
 
   private static final int SLICE_CONNECTION_COUNT = 24;
 
+  /** As in the production event loop, which reads this many sockets between two slices. */
+  private static final int BATCH_PACKET_COUNT = 48;
+
+  /** A record costs this fraction of a packet. */
+  private static final int RECORDS_PER_PACKET = 16;
+
+  private record Packet(long arrivalNanos, int recordCount, Runnable handler) {}
+
+  final PacketQueue sharedQueue;
   final TimedEnvironment environment;
   final GatewayDelivery delivery;
   final List<SimulatedHub> hubs = new ArrayList<>();
   long writeCount;
+  long probeCount;
 
   private final List<SimulatedHub> slice = new ArrayList<>();
 
-  SimulatedGateway(Simulation simulation, NodeId node, ClusterSettings settings) {
-    environment = new TimedEnvironment(simulation.startNode(node));
+  private final ArrayDeque<Packet> input = new ArrayDeque<>();
+  private final Simulation simulation;
+  private final long packetNanos;
+  private long busyNanos;
+  private int unflushedRecordCount;
+
+  /** Each read and write of a socket takes {@code packetNanos} of the gateway's simulated time. */
+  SimulatedGateway(Simulation simulation, NodeId node, ClusterSettings settings, long packetNanos, PacketQueue sharedQueue) {
+    this.simulation = simulation;
+    this.packetNanos = packetNanos;
+    this.sharedQueue = sharedQueue;
+    SimulatedEnvironment thread = simulation.startNode(node);
+    thread.setComputationClock(() -> busyNanos);
+    environment = new TimedEnvironment(thread);
     delivery =
         new GatewayDelivery(
             environment, settings, new LeaderTracker(environment, settings), this, List::of);
@@ -48,6 +72,7 @@ final class SimulatedGateway implements BatterySink {
 
   @Override
   public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
+    probeCount += renewal.setpointIndex() == LeaseRenewal.PROBE_INDEX ? 1 : 0;
     (isUrgent ? addToSlice(session) : getHub(session)).writeRenewal(getSlot(session), renewal);
   }
 
@@ -59,12 +84,28 @@ final class SimulatedGateway implements BatterySink {
 
   @Override
   public void flush() {
+    long startNanos = busyNanos;
+    busyNanos += unflushedRecordCount * packetNanos / RECORDS_PER_PACKET;
+    unflushedRecordCount = 0;
     for (SimulatedHub hub : slice) {
       hub.isInSlice = false;
-      hub.flushCommands();
+      busyNanos += packetNanos;
+      hub.flushCommands(busyNanos - startNanos);
     }
     writeCount += slice.size();
     slice.clear();
+  }
+
+  @Override
+  public boolean isWriteImminent(BatterySession session) {
+    return getHub(session).isAcknowledgementImminent();
+  }
+
+  @Override
+  public long getInputLagMillis() {
+    return input.isEmpty()
+        ? 0
+        : (simulation.getElapsedNanos() - input.getFirst().arrivalNanos()) / 1_000_000;
   }
 
   @Override
@@ -72,7 +113,36 @@ final class SimulatedGateway implements BatterySink {
     throw new IllegalStateException("the gateway closed a session: " + reason);
   }
 
+  void receivePacket(int recordCount, Runnable handler) {
+    if (input.isEmpty()) {
+      environment.execute(this::readPackets);
+    }
+    input.addLast(new Packet(simulation.getElapsedNanos(), recordCount, handler));
+  }
+
+  /** Writes PUBACKs, and the renewals that have waited for them. */
+  void sendAcknowledgements(SimulatedHub hub) {
+    busyNanos += packetNanos;
+    writeCount++;
+    hub.flushCommands(0);
+  }
+
+  private void readPackets() {
+    long endNanos = busyNanos + BATCH_PACKET_COUNT * packetNanos;
+    do {
+      Packet packet = input.removeFirst();
+      busyNanos += packetNanos + packet.recordCount() * packetNanos / RECORDS_PER_PACKET;
+      delivery.beginInput();
+      packet.handler().run();
+      delivery.endInput();
+    } while (!input.isEmpty() && busyNanos < endNanos);
+    if (!input.isEmpty()) {
+      environment.execute(this::readPackets);
+    }
+  }
+
   private SimulatedHub addToSlice(BatterySession session) {
+    unflushedRecordCount++;
     SimulatedHub hub = getHub(session);
     if (!hub.isInSlice) {
       hub.isInSlice = true;

@@ -23,6 +23,7 @@ final class SimulatedHub {
   private static final long BOOT_ID = 1;
   private static final int EPOCH = 1;
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = 3 * SECOND_NANOS;
   private static final int SETPOINT = 0;
   private static final int CONTINUATION = 1;
   private static final int RENEWAL = 2;
@@ -34,6 +35,7 @@ final class SimulatedHub {
   private final SimulatedGateway gateway;
   private final StatusExtension extension;
   private final DeliveryTimes deliveryTimes;
+  private final AcknowledgementTimes ackTimes;
   private final SplittableRandom random;
   private final List<FleetRow> rows;
   private final int roundTripMillis;
@@ -42,6 +44,7 @@ final class SimulatedHub {
   private final LongArrayList commands = new LongArrayList();
   private int unflushedCount;
   private int attachedCount;
+  private long writeNanos;
   private long downlinkNanos;
   private long uplinkNanos;
 
@@ -50,7 +53,8 @@ final class SimulatedHub {
       SimulatedGateway gateway,
       List<FleetRow> rows,
       StatusExtension extension,
-      DeliveryTimes deliveryTimes) {
+      DeliveryTimes deliveryTimes, AcknowledgementTimes ackTimes) {
+ this.ackTimes = ackTimes;
     this.simulation = simulation;
     this.gateway = gateway;
     this.extension = extension;
@@ -106,11 +110,18 @@ final class SimulatedHub {
   }
 
   /** The packet is copied in another task, so that the gateway's figures leave that out. */
-  void flushCommands() {
-    if (unflushedCount == 0 && !commands.isEmpty()) {
-      simulation.schedule(0, this::transmitCommands);
+  void flushCommands(long delayNanos) {
+    writeNanos = simulation.getElapsedNanos();
+    if (unflushedCount == 0) {
+      simulation.schedule(delayNanos, this::transmitCommands);
     }
     unflushedCount = commands.size();
+  }
+
+  /** A single battery's PUBACKs are batched. A hub gets one for each report. */
+  boolean isAcknowledgementImminent() {
+    return sessions.length == 1
+        && simulation.getElapsedNanos() - writeNanos > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS;
   }
 
   private void writeHeader(int type, int slot, long setpointIndex, long holdUntilMillis) {
@@ -124,9 +135,27 @@ final class SimulatedHub {
     var packet = new LongArrayList(commands.subList(0, unflushedCount));
     commands.removeElements(0, unflushedCount);
     unflushedCount = 0;
+    long sentMillis = getUptimeMillis();
     downlinkNanos = drawArrivalNanos(downlinkNanos);
+    if (packet.isEmpty()) {
+      return;
+    }
+    for (int field = 0; field < packet.size(); field += countFields(packet, field)) {
+      if (packet.getLong(field) == SETPOINT) {
+        ackTimes.recordSetpoint(
+            rows.get((int) packet.getLong(field + 1)).regionId(), sentMillis + roundTripMillis);
+      }
+    }
     simulation.schedule(
         downlinkNanos - simulation.getElapsedNanos(), () -> applyCommands(packet.iterator()));
+  }
+
+  private static int countFields(LongArrayList packet, int firstField) {
+    return switch ((int) packet.getLong(firstField)) {
+      case SETPOINT -> 8 + 2 * (int) packet.getLong(firstField + 7);
+      case CONTINUATION -> 7;
+      default -> 4;
+    };
   }
 
   private void applyCommands(LongIterator fields) {
@@ -166,7 +195,7 @@ final class SimulatedHub {
       answers.addAll(LongArrayList.of(slot, index, deadlineMillis, result.ordinal()));
     }
     if (!answers.isEmpty()) {
-      transmitUplink(() -> recordAnswers(answers));
+      transmitUplink(answers.size() / 4, () -> recordAnswers(answers));
     }
   }
 
@@ -184,8 +213,6 @@ final class SimulatedHub {
 
   private void sendReports() {
     simulation.schedule(SECOND_NANOS, this::sendReports);
-    // Deferred renewals leave with the acknowledgement of the readings.
-    flushCommands();
     long uptimeMillis = getUptimeMillis();
     long second = simulation.getTimeMillis() / 1000 - 1;
     int[] joules = new int[batteries.length];
@@ -197,7 +224,11 @@ final class SimulatedHub {
     }
     GatewayDelivery delivery = gateway.delivery;
     transmitUplink(
+        sessions.length,
         () -> {
+          if (sessions.length > 1 || simulation.getElapsedNanos() - writeNanos > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS / 10) {
+            gateway.sendAcknowledgements(this);
+          }
           for (int slot = 0; slot < sessions.length; slot++) {
             delivery.recordStatus(
                 sessions[slot], BOOT_ID, uptimeMillis, chargeWattHours[slot], extension);
@@ -208,23 +239,18 @@ final class SimulatedHub {
         });
   }
 
-  private void transmitUplink(Runnable handler) {
+  private void transmitUplink(int recordCount, Runnable handler) {
     uplinkNanos = drawArrivalNanos(uplinkNanos);
     simulation.schedule(
         uplinkNanos - simulation.getElapsedNanos(),
-        () ->
-            gateway.environment.runTimed(
-                () -> {
-                  gateway.delivery.beginInput();
-                  handler.run();
-                  gateway.delivery.endInput();
-                }));
+        () -> gateway.receivePacket(recordCount, handler));
   }
 
   private long drawArrivalNanos(long previousNanos) {
+    long nowNanos = simulation.getElapsedNanos();
     return Math.max(
         previousNanos,
-        simulation.getElapsedNanos() + LinkModel.FIELD.drawDelayNanos(roundTripMillis, random));
+        nowNanos + gateway.sharedQueue.addPacket(nowNanos) + LinkModel.FIELD.drawDelayNanos(roundTripMillis, random));
   }
 
   private long getUptimeMillis() {

@@ -28,7 +28,7 @@ final class TimedEnvironment implements Environment {
     this.environment = environment;
   }
 
-  void runTimed(Runnable task) {
+  private void runTimed(Runnable task) {
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     long startNanos = THREADS.getCurrentThreadCpuTime();
     task.run();

@@ -26,7 +26,8 @@ final class AcknowledgementTimes {
   int computeFloorMillis(List<String> regionIds, long nowMillis) {
     return (regionIds.isEmpty() ? answerMillisByRegion.keySet() : regionIds)
         .stream()
-            .mapToInt(id -> (int) Math.max(0, answerMillisByRegion.getOrDefault(id, 0L) - nowMillis))
+            .mapToInt(
+                id -> (int) Math.max(0, answerMillisByRegion.getOrDefault(id, 0L) - nowMillis))
             .max()
             .orElse(0);
   }

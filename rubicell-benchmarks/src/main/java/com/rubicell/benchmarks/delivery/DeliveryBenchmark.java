@@ -40,8 +40,8 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Runs three dispatch replicas and the gateways' delivery logic on one thread, in simulated time.
- * It measures the real CPU time of the gateways' tasks, without MQTT, TLS and metering. By default, tasks take
- * no simulated time, so the latencies are those of the protocol and the links alone.
+ * It measures the real CPU time of the gateways' tasks, without MQTT, TLS and metering. By default,
+ * tasks take no simulated time, so the latencies are those of the protocol and the links alone.
  */
 @Command(
     name = "delivery-benchmark",
@@ -164,7 +164,13 @@ public final class DeliveryBenchmark implements Callable<Integer> {
 
   private void connectFleet(List<FleetRow> fleet) {
     for (int index = 0; index < gatewayCount; index++) {
-      gateways.add(new SimulatedGateway(simulation, NodeId.of(NodeRole.GATEWAY, index), SETTINGS, packetMicros * 1000L, new PacketQueue(sharedQueueMicros * 1000L)));
+      gateways.add(
+          new SimulatedGateway(
+              simulation,
+              NodeId.of(NodeRole.GATEWAY, index),
+              SETTINGS,
+              packetMicros * 1000L,
+              new PacketQueue(sharedQueueMicros * 1000L)));
     }
     for (int first = 0; first < fleet.size(); first += batteriesPerConnection) {
       var hub =
@@ -173,7 +179,8 @@ public final class DeliveryBenchmark implements Callable<Integer> {
               gateways.get(first / batteriesPerConnection % gatewayCount),
               fleet.subList(first, Math.min(fleet.size(), first + batteriesPerConnection)),
               hasReleasedFirmware ? StatusExtension.NONE : StatusExtension.ALL_FEATURES,
-              deliveryTimes, ackTimes);
+              deliveryTimes,
+              ackTimes);
       if (first % 10_000 < batteriesPerConnection) {
         simulation.runUntil(hub::isAttached, TIMEOUT);
       }
@@ -203,9 +210,10 @@ public final class DeliveryBenchmark implements Callable<Integer> {
 
   private void measureWorkload(int batteryCount, long durationSeconds) {
     long startSentCount = sumGateways(gateway -> gateway.delivery.getStatistics().sentCount());
-    long startExpiredCount = sumGateways(gateway -> gateway.delivery.getStatistics().expiredCount());
+    long startExpiredCount =
+        sumGateways(gateway -> gateway.delivery.getStatistics().expiredCount());
     for (SimulatedGateway gateway : gateways) {
- gateway.probeCount = 0;
+      gateway.probeCount = 0;
       gateway.environment.cpuNanos = 0;
       gateway.environment.allocatedBytes = 0;
       gateway.environment.maxTaskNanos = 0;
@@ -220,7 +228,9 @@ public final class DeliveryBenchmark implements Callable<Integer> {
         sumGateways(gateway -> gateway.environment.allocatedBytes) / batterySeconds,
         (sumGateways(gateway -> gateway.delivery.getStatistics().sentCount()) - startSentCount)
             / batterySeconds,
-        (sumGateways(gateway -> gateway.delivery.getStatistics().expiredCount()) - startExpiredCount) / batterySeconds,
+        (sumGateways(gateway -> gateway.delivery.getStatistics().expiredCount())
+                - startExpiredCount)
+            / batterySeconds,
         sumGateways(gateway -> gateway.probeCount) / batterySeconds,
         sumGateways(gateway -> gateway.writeCount) / batterySeconds);
     simulation.runFor(Duration.ofSeconds(1));

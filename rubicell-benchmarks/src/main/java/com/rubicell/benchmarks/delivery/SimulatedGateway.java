@@ -9,8 +9,8 @@ import com.rubicell.model.battery.LeaseRenewal;
 import com.rubicell.model.battery.SetpointView;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.testkit.Simulation;
 import com.rubicell.testkit.SimulatedEnvironment;
+import com.rubicell.testkit.Simulation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,12 @@ final class SimulatedGateway implements BatterySink {
   private int unflushedRecordCount;
 
   /** Each read and write of a socket takes {@code packetNanos} of the gateway's simulated time. */
-  SimulatedGateway(Simulation simulation, NodeId node, ClusterSettings settings, long packetNanos, PacketQueue sharedQueue) {
+  SimulatedGateway(
+      Simulation simulation,
+      NodeId node,
+      ClusterSettings settings,
+      long packetNanos,
+      PacketQueue sharedQueue) {
     this.simulation = simulation;
     this.packetNanos = packetNanos;
     this.sharedQueue = sharedQueue;

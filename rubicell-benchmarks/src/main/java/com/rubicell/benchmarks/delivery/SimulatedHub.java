@@ -53,8 +53,9 @@ final class SimulatedHub {
       SimulatedGateway gateway,
       List<FleetRow> rows,
       StatusExtension extension,
-      DeliveryTimes deliveryTimes, AcknowledgementTimes ackTimes) {
- this.ackTimes = ackTimes;
+      DeliveryTimes deliveryTimes,
+      AcknowledgementTimes ackTimes) {
+    this.ackTimes = ackTimes;
     this.simulation = simulation;
     this.gateway = gateway;
     this.extension = extension;
@@ -121,7 +122,8 @@ final class SimulatedHub {
   /** A single battery's PUBACKs are batched. A hub gets one for each report. */
   boolean isAcknowledgementImminent() {
     return sessions.length == 1
-        && simulation.getElapsedNanos() - writeNanos > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS;
+        && simulation.getElapsedNanos() - writeNanos
+            > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS;
   }
 
   private void writeHeader(int type, int slot, long setpointIndex, long holdUntilMillis) {
@@ -226,7 +228,9 @@ final class SimulatedHub {
     transmitUplink(
         sessions.length,
         () -> {
-          if (sessions.length > 1 || simulation.getElapsedNanos() - writeNanos > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS / 10) {
+          if (sessions.length > 1
+              || simulation.getElapsedNanos() - writeNanos
+                  > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS / 10) {
             gateway.sendAcknowledgements(this);
           }
           for (int slot = 0; slot < sessions.length; slot++) {
@@ -250,7 +254,9 @@ final class SimulatedHub {
     long nowNanos = simulation.getElapsedNanos();
     return Math.max(
         previousNanos,
-        nowNanos + gateway.sharedQueue.addPacket(nowNanos) + LinkModel.FIELD.drawDelayNanos(roundTripMillis, random));
+        nowNanos
+            + gateway.sharedQueue.addPacket(nowNanos)
+            + LinkModel.FIELD.drawDelayNanos(roundTripMillis, random));
   }
 
   private long getUptimeMillis() {

@@ -30,6 +30,46 @@ final class OverloadTest {
   }
 
   @Test
+  void gatewayThatReadsLateAddsNoProbes() {
+    gateway.inputLagMillis = 400;
+    cluster.runForMillis(65_000);
+
+    // Each of the 100 batteries gets one after 0, 1, 3, 7, 15, 31 and 63 s at most.
+    assertTrue(gateway.probeCount <= 700, "probeCount=" + gateway.probeCount);
+  }
+
+  @Test
+  void slowLinksAreNotProbedInEverySecond() {
+    cluster.batteries.forEach(battery -> battery.delayMillis = 300);
+    cluster.runForMillis(60_000);
+    int probeCount = gateway.probeCount;
+    cluster.runForMillis(12_000);
+
+    assertEquals(RegionAvailability.SLOW_LINK, cluster.getAvailability(0));
+    assertEquals(300, gateway.probeCount - probeCount, 50);
+  }
+
+  @Test
+  void queueingDuringBurstsLengthensNoLaterWindow() {
+    var large = new DeliveryCluster(1, 1000, 20);
+    large.runForMillis(15_000);
+    large.gateways.getFirst().bottleneckNanos = 60_000;
+    for (int watts = 1; watts <= 8; watts++) {
+      large.submitInstruction(0, watts);
+      large.runForMillis(400);
+    }
+    large.gateways.getFirst().bottleneckNanos = 0;
+    large.batteries.forEach(battery -> battery.isReachable = false);
+    large.submitInstruction(0, 100);
+    large.runForMillis(5);
+
+    long waitMillis = large.awaitAcknowledgement(large.submitInstruction(0, 200));
+
+    // Without any queueing, a round trip of 40 ms has a window of 55 ms.
+    assertTrue(waitMillis > 40 && waitMillis <= 60, "waitMillis=" + waitMillis);
+  }
+
+  @Test
   void setpointsDoNotExpireWhileTheirGatewayReadsLate() {
     cluster.runForMillis(35_000);
     raiseInputLag(3000, 0);

@@ -29,6 +29,17 @@ final class SparseDeliveryTest {
   }
 
   @Test
+  void shortLinkSharesTheDeadlineOfALongOne() {
+    cluster.batteries.get(2).delayMillis = 90;
+    cluster.runForMillis(40_000);
+    battery.delayMillis = 120;
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(130);
+
+    assertEquals(1000, battery.getPowerWatts());
+  }
+
+  @Test
   void halfOpenSessionDoesNotReportARunningBatteryAsIdle() {
     cluster.submitInstruction(0, 0);
     cluster.runForMillis(4000);
@@ -217,10 +228,10 @@ final class SparseDeliveryTest {
   void latePacketLeavesLaterWindowsShort() {
     var link = new BatteryLink();
     for (int sample = 0; sample < 20; sample++) {
-      link.recordAnswer(BatteryLink.Answer.APPLIED, 40 + sample % 5, 0, sample, 250);
+      link.recordAnswer(BatteryLink.Answer.APPLIED, 40 + sample % 5, 0, 0, sample, 250);
     }
     long windowMillis = link.computeWindowMillis(250);
-    link.recordAnswer(BatteryLink.Answer.EXPIRED, 280, 0, 300, 250);
+    link.recordAnswer(BatteryLink.Answer.EXPIRED, 280, 0, 0, 300, 250);
 
     assertTrue(link.computeWindowMillis(250) <= windowMillis + 3);
   }

@@ -32,6 +32,7 @@ final class TestGateway implements BatterySink {
   /** The part of that time which the gateway cannot measure, as in a hub's full socket. */
   int unmeasuredLagMillis;
 
+  int probeCount;
   final List<Integer> recipientIndexes = new ArrayList<>();
 
   private long queueEndNanos;
@@ -66,6 +67,7 @@ final class TestGateway implements BatterySink {
 
   @Override
   public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
+    probeCount += renewal.setpointIndex() == LeaseRenewal.PROBE_INDEX ? 1 : 0;
     cluster.batteries.get(session.getHandle()).transmitRenewal(this, session, renewal);
   }
 

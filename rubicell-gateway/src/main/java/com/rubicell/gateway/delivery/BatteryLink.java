@@ -15,6 +15,12 @@ public final class BatteryLink {
   /** From this input lag on, statuses arrive faster than the gateway reads its sockets. */
   static final int BACKLOG_LAG_MILLIS = SessionTiming.STATUS_INTERVAL_MILLIS;
 
+  /** Batched PUBACKs leave at least this often. */
+  static final int MAX_PROBE_DELAY_MILLIS = 3 * SessionTiming.STATUS_INTERVAL_MILLIS;
+
+  /** An idle battery is probed after 1, 2, 4, 8 and 16 s, and then every 32 s. */
+  private static final int PROBE_DOUBLING_COUNT = 5;
+
   /** A round trip must leave this much of the delivery window for the age of the grant. */
   private static final int GRANT_AGE_ALLOWANCE_MILLIS = 50;
 
@@ -45,7 +51,7 @@ public final class BatteryLink {
   /** How much longer the latest status took to be read than the quickest one. */
   private int statusDelayMillis;
 
-  private long nextProbeMillis;
+  private long nextProbeMillis = -MAX_PROBE_DELAY_MILLIS;
   private int failureCount;
   private int slowSampleCount;
   private long slowSinceMillis;
@@ -99,11 +105,19 @@ public final class BatteryLink {
   }
 
   /**
-   * Records an answer. A round trip that {@code inputLagMillis} could explain makes no link slow.
+   * Records an answer. Its estimate leaves out {@code queueDelayMillis}, and a round trip that
+   * {@code inputLagMillis} could explain makes no link slow.
    */
   public void recordAnswer(
-      Answer answer, long roundTripMillis, long inputLagMillis, long nowMillis, int windowMillis) {
-    int sampleMillis = (int) Math.min(roundTripMillis, windowMillis);
+      Answer answer,
+      long roundTripMillis,
+      int queueDelayMillis,
+      long inputLagMillis,
+      long nowMillis,
+      int windowMillis) {
+    long excessMillis = Math.max(0, roundTripMillis - roundTrip.getMinMillis());
+    int sampleMillis =
+        (int) Math.min(roundTripMillis - Math.min(excessMillis, queueDelayMillis), windowMillis);
     failureCount =
         switch (answer) {
           case APPLIED -> 0;
@@ -128,15 +142,17 @@ public final class BatteryLink {
     updateLinkClass(windowMillis);
 
     int limitMillis = Math.max(windowMillis - GRANT_AGE_ALLOWANCE_MILLIS, windowMillis / 2);
-    if (answer == Answer.APPLIED || roundTripMillis <= limitMillis) {
+    boolean isInTime = answer == Answer.APPLIED || roundTripMillis <= limitMillis;
+    if (isInTime) {
       slowSampleCount = 0;
       isSlow = false;
-      // An idle battery is probed after 1, 2, 4, 8 and 16 s, and then every 32 s.
-      nextProbeMillis =
-          nowMillis + (1000L << Math.min(roundTrip.getSampleCount() - 1, 5)) - windowMillis;
+    }
+    // Probing a link again for the gateway's own lag would add to that lag, and so sustain it.
+    if (isInTime || (!isSlow && roundTripMillis - inputLagMillis <= limitMillis)) {
+      int doublingCount = Math.min(roundTrip.getSampleCount() - 1, PROBE_DOUBLING_COUNT);
+      nextProbeMillis = nowMillis + (1000L << doublingCount) - windowMillis;
       return;
     }
-    nextProbeMillis = nowMillis;
     // Upstream jitter lengthens a probe's round trip, but expires no setpoint.
     if (roundTripMillis - inputLagMillis > limitMillis
         && (answer == Answer.EXPIRED
@@ -149,6 +165,7 @@ public final class BatteryLink {
           slowSampleCount == SLOW_SAMPLE_COUNT
               && nowMillis - slowSinceMillis >= SLOW_DURATION_MILLIS;
     }
+    nextProbeMillis = isSlow ? nowMillis : nowMillis - MAX_PROBE_DELAY_MILLIS;
   }
 
   /**
@@ -203,8 +220,17 @@ public final class BatteryLink {
     return isSlow || (failureCount > 0 && slowSampleCount > 0);
   }
 
-  boolean needsProbe(long nowMillis) {
-    return nowMillis >= nextProbeMillis;
+  boolean isMeasured() {
+    return roundTrip.getSampleCount() > 0;
+  }
+
+  boolean needsMoreSamples() {
+    return !isSlow && roundTrip.getSampleCount() <= PROBE_DOUBLING_COUNT;
+  }
+
+  /** Returns when the next probe is due. */
+  long getProbeMillis() {
+    return nextProbeMillis;
   }
 
   /** The rest of the delivery window is left for the commit. */

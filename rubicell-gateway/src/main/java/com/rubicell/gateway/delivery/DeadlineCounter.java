@@ -5,7 +5,7 @@ final class DeadlineCounter {
   private final long[] deadlinesMillis;
   private final int[] counts;
 
-  /** Of the setpoint that was added last. It only explains a slow acknowledgement. */
+  /** Of the setpoint that was added first. It only explains a slow acknowledgement. */
   private final byte[] linkClasses;
 
   private long latestMillis;
@@ -20,18 +20,15 @@ final class DeadlineCounter {
     linkClasses = new byte[slotCount];
   }
 
-  void addDeadline(long deadlineMillis) {
+  void addDeadline(long deadlineMillis, int linkClass) {
     int slot = getSlot(deadlineMillis);
     if (deadlinesMillis[slot] != deadlineMillis) {
       deadlinesMillis[slot] = deadlineMillis;
       counts[slot] = 0;
+      linkClasses[slot] = (byte) linkClass;
     }
     counts[slot]++;
     latestMillis = Math.max(latestMillis, deadlineMillis);
-  }
-
-  void setLinkClass(long deadlineMillis, int linkClass) {
-    linkClasses[getSlot(deadlineMillis)] = (byte) linkClass;
   }
 
   /** Returns the link class of the deadline that {@link #findLatestMillis} has returned last. */

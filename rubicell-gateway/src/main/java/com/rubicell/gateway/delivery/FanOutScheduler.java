@@ -22,10 +22,8 @@ final class FanOutScheduler {
   /** Bounds the sessions visited in a slice when the sink does not end it, as with hubs. */
   private static final int MAX_SLICE_SESSION_COUNT = 1000;
 
-  /**
-   * The clock's resolution, at which a held or rate-limited fan-out checks whether it may go on.
-   */
-  private static final long POLL_NANOS = 1_000_000;
+  /** A held fan-out checks this often whether it may go on, which is about once for each class. */
+  private static final long POLL_NANOS = 3_000_000;
 
   private final Environment environment;
   private final GatewayClock clock;

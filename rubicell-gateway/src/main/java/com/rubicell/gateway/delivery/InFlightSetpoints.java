@@ -3,6 +3,7 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.protocol.ClusterSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each setpoint its deadline, and counts it for the barrier until it is answered or has
@@ -22,6 +23,8 @@ final class InFlightSetpoints {
   private final BarrierReporter barrierReporter;
   private final SendLimiter limiter;
   private final MutableSetpoint setpoint = new MutableSetpoint();
+  private final QueueDelay queueDelay = new QueueDelay();
+  private @Nullable WriteGroup answeringGroup;
   private long sentCount;
   private long appliedCount;
   private long expiredCount;
@@ -62,8 +65,7 @@ final class InFlightSetpoints {
     int row = session.row;
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
-    long deadlineMillis =
-        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link));
+    long deadlineMillis = selectDeadlineMillis(link, batch, nowMillis);
     long previousEndMillis = clock.toGatewayMillis(session.state.sent.getTimes().getEndMillis());
     session.region.totals.beginMonitorChange(session);
     if (session.state.getAppliedIndex() != 0 && previousEndMillis < nowMillis) {
@@ -91,10 +93,23 @@ final class InFlightSetpoints {
         nowMillis,
         clock.getJournalTimeMillis(nowMillis));
     session.region.totals.endMonitorChange(session);
-    batch.recordLinkClass(deadlineMillis, session.link.getLinkClass());
     limiter.recordSent(nowMillis);
     sentCount++;
     return sink.sendSetpoint(session, setpoint);
+  }
+
+  /**
+   * The barrier waits for a batch's latest deadline, so the shorter links get it too, and fewer of
+   * their setpoints expire. The long window of a resend or an unmeasured link is not shared,
+   * because that one setpoint is usually answered much earlier.
+   */
+  private long selectDeadlineMillis(BatteryLink link, SetpointBatch batch, long nowMillis) {
+    long deadlineMillis =
+        Math.max(nowMillis + computeWindowMillis(link), batch.sharedDeadlineMillis);
+    if (link.isMeasured() && !link.hasFailed()) {
+      batch.sharedDeadlineMillis = deadlineMillis;
+    }
+    return Math.min(deadlineMillis, clock.getGrantDeadlineMillis());
   }
 
   /**
@@ -108,6 +123,26 @@ final class InFlightSetpoints {
         : link.computeWindowMillis(windowMillis);
   }
 
+  /** Records the answer to a setpoint or a probe that left at {@code sentMillis}. */
+  void recordRoundTrip(
+      BatterySession session, BatteryLink.Answer answer, long sentMillis, long nowMillis) {
+    BatteryLink link = session.link;
+    if (link.isMeasured()) {
+      queueDelay.recordAnswer(
+          (int) (nowMillis - sentMillis) - link.getMinRoundTripMillis(),
+          session.group == null || !session.group.equals(answeringGroup),
+          nowMillis);
+      answeringGroup = session.group;
+    }
+    link.recordAnswer(
+        answer,
+        nowMillis - sentMillis,
+        queueDelay.getDelayMillis(nowMillis),
+        link.computeInputLagMillis(clock.getInputLagMillis()),
+        nowMillis,
+        settings.deliveryWindowMillis());
+  }
+
   void completeAttempt(
       BatterySession session,
       long setpointIndex,
@@ -116,14 +151,13 @@ final class InFlightSetpoints {
       long nowMillis) {
     SetpointBatch batch = session.region.getBatch(setpointIndex);
     boolean isExpired = result == ConfirmationResult.EXPIRED;
-    long roundTripMillis = nowMillis - attempt.sentMillis;
+    long sentMillis = attempt.sentMillis;
     session.state.recordAnswer(attempt, batch, result);
-    session.link.recordAnswer(
+    recordRoundTrip(
+        session,
         isExpired ? BatteryLink.Answer.EXPIRED : BatteryLink.Answer.APPLIED,
-        roundTripMillis,
-        session.link.computeInputLagMillis(clock.getInputLagMillis()),
-        nowMillis,
-        settings.deliveryWindowMillis());
+        sentMillis,
+        nowMillis);
     limiter.recordAnswer(isExpired, nowMillis);
     appliedCount += result == ConfirmationResult.APPLIED ? 1 : 0;
     expiredCount += isExpired ? 1 : 0;

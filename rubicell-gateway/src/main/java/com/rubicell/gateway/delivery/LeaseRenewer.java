@@ -74,7 +74,7 @@ final class LeaseRenewer {
   /** Returns whether a probe was queued for the next flush. */
   boolean sendProbeIfDue(BatterySession session, long nowMillis) {
     // A gateway without a grant stays silent, so that its batteries time out and move to another.
-    if (!session.link.needsProbe(nowMillis)
+    if (!isProbeDue(session, nowMillis)
         || session.probeSentMillis != SessionTiming.NO_TIME
         || !clock.canSend(nowMillis)) {
       return false;
@@ -84,6 +84,15 @@ final class LeaseRenewer {
     sink.sendRenewal(
         session, createRenewal(session, LeaseRenewal.PROBE_INDEX, session.probeUptimeMillis), true);
     return true;
+  }
+
+  /** A routine probe waits for a time without input lag, and for a write that is due anyway. */
+  private boolean isProbeDue(BatterySession session, long nowMillis) {
+    long delayMillis = nowMillis - session.link.getProbeMillis();
+    return delayMillis >= BatteryLink.MAX_PROBE_DELAY_MILLIS
+        || (delayMillis >= 0
+            && clock.getInputLagMillis() <= RoundTripEstimate.MARGIN_MILLIS
+            && (session.link.needsMoreSamples() || sink.isWriteImminent(session)));
   }
 
   /**

@@ -85,7 +85,7 @@ final class SessionExaminer {
     }
     if (isProbeUnanswered || isSetpointUnanswered) {
       session.link.recordAnswer(
-          BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, nowMillis, windowMillis);
+          BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, 0, nowMillis, windowMillis);
     }
     session.region.table.states[session.row] = computeState(session, inputMillis);
   }

@@ -21,6 +21,9 @@ final class SetpointBatch {
   /** The batteries whose outcome depends on a continuation that they may not have honoured. */
   final BitSet unverifiedRows = new BitSet();
 
+  /** No further setpoint gets an earlier deadline. */
+  long sharedDeadlineMillis;
+
   private final DeadlineCounter deadlines;
   private final BitSet applied = new BitSet();
   private final BitSet unconfirmed = new BitSet();
@@ -149,13 +152,9 @@ final class SetpointBatch {
     }
   }
 
-  void recordSent(long deadlineMillis) {
+  void recordSent(long deadlineMillis, int linkClass) {
     attemptCount++;
-    deadlines.addDeadline(deadlineMillis);
-  }
-
-  void recordLinkClass(long deadlineMillis, int linkClass) {
-    deadlines.setLinkClass(deadlineMillis, linkClass);
+    deadlines.addDeadline(deadlineMillis, linkClass);
   }
 
   /** Returns the link class of the setpoint that {@link #findLatestDeadlineMillis} has found. */

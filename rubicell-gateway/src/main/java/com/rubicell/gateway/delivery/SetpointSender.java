@@ -109,12 +109,8 @@ final class SetpointSender {
     if (setpointIndex == LeaseRenewal.PROBE_INDEX) {
       if (session.probeSentMillis != SessionTiming.NO_TIME
           && deadlineUptimeMillis == session.probeUptimeMillis) {
-        session.link.recordAnswer(
-            BatteryLink.Answer.PROBE,
-            nowMillis - session.probeSentMillis,
-            session.link.computeInputLagMillis(clock.getInputLagMillis()),
-            nowMillis,
-            windowMillis);
+        inFlight.recordRoundTrip(
+            session, BatteryLink.Answer.PROBE, session.probeSentMillis, nowMillis);
         session.probeSentMillis = SessionTiming.NO_TIME;
       }
       return;

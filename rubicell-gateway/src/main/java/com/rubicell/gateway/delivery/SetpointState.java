@@ -208,7 +208,7 @@ final class SetpointState {
     attempt.deadlineMillis = deadlineMillis;
     attempt.sentMillis = nowMillis;
     attemptCount++;
-    batch.recordSent(deadlineMillis);
+    batch.recordSent(deadlineMillis, region.table.getLinkClass(row));
   }
 
   void recordAnswer(Attempt attempt, SetpointBatch batch, ConfirmationResult result) {

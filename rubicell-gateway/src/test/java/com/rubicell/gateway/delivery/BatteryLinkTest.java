@@ -33,10 +33,10 @@ final class BatteryLinkTest {
   @Test
   void leastRoundTripIgnoresBriefDelayButFollowsLongerRoute() {
     var rerouted = new BatteryLink();
-    rerouted.recordAnswer(BatteryLink.Answer.PROBE, 2, 0, 0, 250);
+    rerouted.recordAnswer(BatteryLink.Answer.PROBE, 2, 0, 0, 0, 250);
     for (int count = 1; count < 32; count++) {
       assertEquals(2, rerouted.getMinRoundTripMillis());
-      rerouted.recordAnswer(BatteryLink.Answer.PROBE, 60, 0, count, 250);
+      rerouted.recordAnswer(BatteryLink.Answer.PROBE, 60, 0, 0, count, 250);
     }
     assertEquals(60, rerouted.getMinRoundTripMillis());
   }

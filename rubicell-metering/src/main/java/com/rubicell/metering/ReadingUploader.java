@@ -33,6 +33,12 @@ public final class ReadingUploader {
   private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
+   * Live readings leave at multiples of this journal time, so that a leader appends those of all
+   * gateways as one batch. A larger batch has denser battery indexes, and so fewer bytes a reading.
+   */
+  private static final int LIVE_INTERVAL_MILLIS = 400;
+
+  /**
    * 3 s: far beyond a failover, and early enough for a client's next report to be answered before
    * it changes gateway after 6 s. Ticks do not pass while this process is paused.
    */
@@ -74,6 +80,8 @@ public final class ReadingUploader {
     environment.registerHandler(UploadCommitted.class, sources, this::handleCommitted);
     environment.registerHandler(UploadRejected.class, sources, this::handleRejected);
     environment.scheduleRepeating(SEND_INTERVAL_NANOS, () -> shards.forEach(this::handleTick));
+    environment.schedule(
+        TimeUnit.MILLISECONDS.toNanos(LIVE_INTERVAL_MILLIS), this::sendLiveReadings);
   }
 
   /**
@@ -180,7 +188,21 @@ public final class ReadingUploader {
     shard.backlog().handleTick();
     deferStalledReadings(shard.live(), /* backlog= */ false);
     deferStalledReadings(shard.backlog(), /* backlog= */ true);
+    shard.backlog().releaseReadings();
     sendDueUploads(shard);
+  }
+
+  private void sendLiveReadings() {
+    for (ShardQueues shard : shards) {
+      shard.live().releaseReadings();
+      sendDueUploads(shard);
+    }
+    // A call that is slightly early does not repeat at once.
+    long delayMillis =
+        LIVE_INTERVAL_MILLIS * 5L / 4
+            - Math.floorMod(
+                enrolment.getJournalTimeMillis() + LIVE_INTERVAL_MILLIS / 4, LIVE_INTERVAL_MILLIS);
+    environment.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::sendLiveReadings);
   }
 
   /** The readings that were queued before a stall was known would hold up their messages. */

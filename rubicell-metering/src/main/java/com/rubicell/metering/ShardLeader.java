@@ -39,17 +39,11 @@ import org.jspecify.annotations.Nullable;
  * The leader later uploads it to itself, and so drops it if a value that is not early has arrived.
  */
 final class ShardLeader {
-  /** A longer delay gives denser battery indexes, and so fewer bytes for each reading. */
-  private static final long LIVE_BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  /** Backlog is sent under credit, so its throughput depends on a short delay. */
-  private static final long BACKLOG_BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
   /**
-   * For this long after an election, live readings also get the short delay. They include those
-   * that gateways resend, which have waited for the previous leader and for the election.
+   * All gateways send their live readings at the same journal times, and this covers the spread of
+   * their arrivals. Backlog is sent under credit, so its throughput depends on a short delay.
    */
-  private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** Bounds the time for which encoding or applying one batch occupies the node thread. */
   private static final int MAX_BATCH_READINGS = 1 << 17;
@@ -83,7 +77,6 @@ final class ShardLeader {
 
   private final Environment environment;
   private final ReplicatedJournal journal;
-  private final long startNanos;
   private final IntervalStore store;
   private final OpenBatches openBatches;
   private final List<Response> openResponses = new ArrayList<>();
@@ -95,6 +88,7 @@ final class ShardLeader {
   private final List<EarlyReading> openEarlyReadings = new ArrayList<>();
   private final List<EarlyReading> openRemovals = new ArrayList<>();
   private final Int2ObjectMap<NodeId> repeatingGatewayByBattery = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<NodeId> lastEarlyGatewayByBattery = new Int2ObjectOpenHashMap<>();
   private final Int2LongMap lastEarlySecondByBattery = new Int2LongOpenHashMap();
   private ReadingSet acceptedReadings;
 
@@ -107,7 +101,6 @@ final class ShardLeader {
   private long uncommittedReadingCount;
   private long appliedIndex;
   private @Nullable Cancellable appendTimer;
-  private long appendDueNanos;
 
   ShardLeader(
       Environment environment,
@@ -123,7 +116,6 @@ final class ShardLeader {
     this.earlyReadings = earlyReadings;
     this.batchedEarlyReadings = batchedEarlyReadings;
     this.openBatches = new OpenBatches(periodSeconds);
-    this.startNanos = environment.getMonotonicNanos();
     this.acceptedReadings = acceptedReadings;
     this.store = store;
     this.appliedIndex = appliedIndex;
@@ -197,7 +189,7 @@ final class ShardLeader {
       long[] keys = pagedRows.intStream().mapToLong(upload::getKey).toArray();
       searchStore(new Search(gateway, upload, duplicateRows, pagedRows.toIntArray(), keys), 0);
     }
-    appendWhenDue(upload);
+    appendWhenDue();
   }
 
   private boolean hasEarlyCapacity(long second) {
@@ -208,17 +200,23 @@ final class ShardLeader {
   }
 
   /**
-   * Records a live reading, and returns whether it is early although another gateway has just
-   * repeated an early second of its battery. It is then answered as a duplicate, which is the
-   * gateway's evidence of a shared identity. A battery whose clock was corrected sends no more
-   * early readings.
+   * Records a live reading, and returns whether it is early although another gateway has just sent
+   * the same second, or repeated an early second of its battery. It is then answered as a
+   * duplicate, which is the gateway's evidence of a shared identity. A battery whose clock was
+   * corrected sends no more early readings.
    */
   private boolean detectOtherSource(
       NodeId gateway, int batteryIndex, long second, boolean isEarly, boolean hasEarlyValue) {
     NodeId repeatingGateway = isEarly ? repeatingGatewayByBattery.remove(batteryIndex) : null;
+    NodeId previousGateway = isEarly ? lastEarlyGatewayByBattery.put(batteryIndex, gateway) : null;
     // The first copy may be uncommitted.
     boolean repeatsLastSecond =
         isEarly && lastEarlySecondByBattery.put(batteryIndex, second) == second;
+    if (repeatsLastSecond && !gateway.equals(previousGateway)) {
+      // Either gateway may be first with the next second, and this node's id equals neither's.
+      repeatingGatewayByBattery.put(batteryIndex, environment.getNodeId());
+      return true;
+    }
     if (hasEarlyValue || repeatsLastSecond) {
       repeatingGatewayByBattery.put(batteryIndex, gateway);
     }
@@ -294,7 +292,7 @@ final class ShardLeader {
       }
     }
     queueResponse(search.gateway(), search.upload(), duplicateRows);
-    appendWhenDue(search.upload());
+    appendWhenDue();
   }
 
   private void queueResponse(NodeId gateway, ReadingUpload upload, BitSet duplicateRows) {
@@ -308,13 +306,11 @@ final class ShardLeader {
     openResponses.add(new Response(gateway, response));
   }
 
-  private void appendWhenDue(ReadingUpload upload) {
+  private void appendWhenDue() {
     if (openBatches.getReadingCount() + openEarlyReadings.size() >= MAX_BATCH_READINGS) {
       appendBatch();
-    } else {
-      boolean isCatchingUp = environment.getMonotonicNanos() - startNanos < CATCH_UP_NANOS;
-      scheduleAppend(
-          upload.backlog() || isCatchingUp ? BACKLOG_BATCH_DELAY_NANOS : LIVE_BATCH_DELAY_NANOS);
+    } else if (appendTimer == null) {
+      appendTimer = environment.schedule(BATCH_DELAY_NANOS, this::appendBatch);
     }
   }
 
@@ -342,15 +338,6 @@ final class ShardLeader {
     openBatches.addReading(upload, row);
     uncommittedReadingCount++;
     return true;
-  }
-
-  private void scheduleAppend(long delayNanos) {
-    long dueNanos = environment.getMonotonicNanos() + delayNanos;
-    if (appendTimer == null || dueNanos - appendDueNanos < 0) {
-      cancelAppendTimer();
-      appendDueNanos = dueNanos;
-      appendTimer = environment.schedule(delayNanos, this::appendBatch);
-    }
   }
 
   private void appendBatch() {

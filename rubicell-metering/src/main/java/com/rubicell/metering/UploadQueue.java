@@ -28,6 +28,7 @@ final class UploadQueue {
     final int[] slotByRow;
     int sendCount;
     private long nextSendNanos;
+    private boolean isReleased;
 
     private PendingUpload(ReadingUpload message, int[] slotByRow, long nextSendNanos) {
       this.message = message;
@@ -81,15 +82,20 @@ final class UploadQueue {
     }
   }
 
-  /** Sends the new and the timed-out uploads that are inside the send window. */
-  void sendDueUploads(NodeId leader) {
+  /** Lets {@link #sendDueUploads} send every reading that has been added. */
+  void releaseReadings() {
     if (!openSlots.isEmpty()) {
       closeUpload();
     }
+    uploadById.values().forEach(upload -> upload.isReleased = true);
+  }
+
+  /** Sends the released and the timed-out uploads that are inside the send window. */
+  void sendDueUploads(NodeId leader) {
     long nowNanos = environment.getMonotonicNanos();
     int windowReadingCount = 0;
     for (PendingUpload upload : uploadById.values()) {
-      if (nowNanos - upload.nextSendNanos >= 0) {
+      if (upload.isReleased && nowNanos - upload.nextSendNanos >= 0) {
         upload.nextSendNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
         upload.sendCount++;
         environment.send(leader, upload.message);
@@ -114,6 +120,7 @@ final class UploadQueue {
   }
 
   void markAllUploadsDue() {
+    releaseReadings();
     long nowNanos = environment.getMonotonicNanos();
     uploadById.values().forEach(upload -> upload.nextSendNanos = nowNanos);
   }

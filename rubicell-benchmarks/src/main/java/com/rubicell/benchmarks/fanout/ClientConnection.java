@@ -1,11 +1,14 @@
 package com.rubicell.benchmarks.fanout;
 
 import com.rubicell.client.battery.GatewayConnector;
+import com.rubicell.loadtest.fleet.FleetCredentials;
 import com.rubicell.model.battery.PayloadWriter;
 import com.rubicell.model.battery.ProtocolLimits;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.MqttConnection;
 import com.rubicell.mqtt.TopicTable;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -29,10 +32,16 @@ class ClientConnection extends MqttConnection {
   /** Waits for the TCP connection, and then starts the session. */
   static void openConnection(
       InetSocketAddress address,
+      Optional<FleetCredentials> credentials,
       EventLoop loop,
       String clientId,
       Function<ByteStream, ClientConnection> factory) {
-    GatewayConnector.createConnector(loop, (_, _) -> Optional.empty())
+    GatewayConnector.createConnector(
+            loop,
+            (_, _) ->
+                credentials.map(
+                    fleet ->
+                        fleet.createHandler(new Identity(AccessRole.BATTERY, clientId), address)))
         .openStream(
             address,
             loop,

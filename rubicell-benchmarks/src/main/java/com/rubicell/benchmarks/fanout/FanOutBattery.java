@@ -32,15 +32,22 @@ final class FanOutBattery extends ClientConnection implements CommandHandler {
   private final MutableSetpoint lastSetpoint = new MutableSetpoint();
   private final long bootNanos = System.nanoTime();
   private final String topicPrefix;
+  private final StatusExtension extension;
   private final EventLoop loop;
   private final IntConsumer powerListener;
   private long nextSecond = Instant.now().getEpochSecond() - 1;
   private int watts;
 
   /** {@code powerListener} receives the watts of each setpoint that changes the power. */
-  FanOutBattery(ByteStream stream, String topicPrefix, EventLoop loop, IntConsumer powerListener) {
+  FanOutBattery(
+      ByteStream stream,
+      String topicPrefix,
+      StatusExtension extension,
+      EventLoop loop,
+      IntConsumer powerListener) {
     super(stream, List.of(topicPrefix + "/report", topicPrefix + "/command"));
     this.topicPrefix = topicPrefix;
+    this.extension = extension;
     this.loop = loop;
     this.powerListener = powerListener;
   }
@@ -68,11 +75,7 @@ final class FanOutBattery extends ClientConnection implements CommandHandler {
 
   private void sendReport() {
     reports.writeStatus(
-        0,
-        BOOT_ID,
-        (System.nanoTime() - bootNanos) / 1_000_000,
-        CHARGE_WATT_HOURS,
-        StatusExtension.ALL_FEATURES);
+        0, BOOT_ID, (System.nanoTime() - bootNanos) / 1_000_000, CHARGE_WATT_HOURS, extension);
     reports.writeReading(0, nextSecond++, watts, lastSetpoint.instructionIndex());
     publishReports((int) (nextSecond % MAX_PACKET_ID) + 1);
   }

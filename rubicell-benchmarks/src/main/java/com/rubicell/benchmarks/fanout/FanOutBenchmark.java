@@ -1,5 +1,6 @@
 package com.rubicell.benchmarks.fanout;
 
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +30,6 @@ import picocli.CommandLine.Option;
 @Command(name = "FanOutBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 @SuppressWarnings({"FieldCanBeFinal", "FieldCanBeLocal"}) // picocli sets the options.
 public final class FanOutBenchmark implements Callable<Integer> {
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(1010);
-
   /** The time for the batteries' availability to reach the journal. */
   private static final Duration PREPARATION_TIME = Duration.ofSeconds(6);
 
@@ -38,7 +38,19 @@ public final class FanOutBenchmark implements Callable<Integer> {
   @Option(names = "--hivemq", description = "Measures HiveMQ instead of Rubicell.")
   private boolean usesHiveMq;
 
-  @Option(names = "--gateways", description = "Rubicell's gateway processes.")
+  @Option(names = "--flashmq", description = "Measures this FlashMQ program instead of Rubicell.")
+  private Optional<Path> flashMqProgram = Optional.empty();
+
+  @Option(names = "--tls", description = "Uses mutual TLS; not with HiveMQ.")
+  private boolean usesTls;
+
+  @Option(names = "--released-firmware", description = "Asks for no batched PUBACKs.")
+  private boolean usesReleasedFirmware;
+
+  @Option(names = "--round-interval-ms")
+  private int roundIntervalMillis = 1010;
+
+  @Option(names = "--gateways", description = "Rubicell's gateway processes, or FlashMQ's threads.")
   private int gatewayCount = 4;
 
   @Option(names = "--connections")
@@ -51,7 +63,7 @@ public final class FanOutBenchmark implements Callable<Integer> {
       names = "--server-cpus",
       required = true,
       split = ",",
-      description = "For the gateways or HiveMQ.")
+      description = "For the gateways or the broker.")
   private List<Integer> serverCpus = new ArrayList<>();
 
   @Option(
@@ -73,11 +85,8 @@ public final class FanOutBenchmark implements Callable<Integer> {
     Path directory = Files.createTempDirectory("fan-out");
     EventLoopGroup group = NettyTransport.createEventLoopGroup("battery", clientCpus.size());
     List<EventLoop> loops = Stream.generate(group::next).limit(clientCpus.size()).toList();
-    try (FanOutServer server =
-        usesHiveMq
-            ? new HiveMqBroker(directory, serverCpus.size(), connectionCount, loops)
-            : new RubicellServer(directory, gatewayCount, connectionCount)) {
-      connectBatteries(server.getAddresses(), loops);
+    try (FanOutServer server = startServer(directory, loops)) {
+      connectBatteries(server, loops);
       Thread.sleep(PREPARATION_TIME);
       setAffinity(ProcessHandle.current(), clientCpus);
       for (ProcessHandle process : ProcessHandle.current().children().toList()) {
@@ -88,30 +97,54 @@ public final class FanOutBenchmark implements Callable<Integer> {
       long startNanos = System.nanoTime();
       long startCpuNanos = sumCpuNanos(server);
       runRounds(server, 1 + roundCount);
+      double cores =
+          (double) (sumCpuNanos(server) - startCpuNanos) / (System.nanoTime() - startNanos);
       System.out.printf(
-          "%s: %d setpoints, p50 %.1f ms, p99 %.1f ms, maximum %.1f ms, %.2f cores%n",
-          usesHiveMq ? "HiveMQ" : "Rubicell, gateways=" + gatewayCount,
+          "%s: %d setpoints, p50 %.1f ms, p99 %.1f ms, maximum %.1f ms, %.2f cores, %.1f us for a battery-second%n",
+          server instanceof BrokerServer ? "Broker" : "Rubicell, gateways=" + gatewayCount,
           latencyMicros.getTotalCount(),
           latencyMicros.getValueAtPercentile(50) / 1e3,
           latencyMicros.getValueAtPercentile(99) / 1e3,
           latencyMicros.getMaxValue() / 1e3,
-          (double) (sumCpuNanos(server) - startCpuNanos) / (System.nanoTime() - startNanos));
+          cores,
+          cores * 1e6 / connectionCount);
     }
     PathUtils.deleteDirectory(directory);
     return 0;
   }
 
-  private void connectBatteries(List<InetSocketAddress> addresses, List<EventLoop> loops) {
+  private FanOutServer startServer(Path directory, List<EventLoop> loops)
+      throws IOException, InterruptedException {
+    if (flashMqProgram.isPresent()) {
+      return BrokerServer.startFlashMq(flashMqProgram.get(), directory, gatewayCount, usesTls)
+          .connectPublishers(connectionCount, loops);
+    }
+    if (usesHiveMq && usesTls) {
+      throw new IllegalArgumentException("--tls cannot be combined with --hivemq");
+    }
+    return usesHiveMq
+        ? BrokerServer.startHiveMq(directory, serverCpus.size())
+            .connectPublishers(connectionCount, loops)
+        : new RubicellServer(directory, gatewayCount, connectionCount, usesTls);
+  }
+
+  private void connectBatteries(FanOutServer server, List<EventLoop> loops) {
+    List<InetSocketAddress> addresses = server.getAddresses();
     for (int index = 0; index < connectionCount; index++) {
       EventLoop loop = loops.get(index / addresses.size() % loops.size());
       String batteryId = FanOutBattery.formatId(index);
       ClientConnection.openConnection(
           addresses.get(index % addresses.size()),
+          server.getCredentials(),
           loop,
           batteryId,
           stream ->
               new FanOutBattery(
-                  stream, usesHiveMq ? batteryId : "v1/binary", loop, this::recordPower));
+                  stream,
+                  server instanceof BrokerServer ? batteryId : "v1/binary",
+                  usesReleasedFirmware ? StatusExtension.NONE : StatusExtension.ALL_FEATURES,
+                  loop,
+                  this::recordPower));
     }
   }
 
@@ -128,7 +161,9 @@ public final class FanOutBenchmark implements Callable<Integer> {
         throw new IllegalStateException(
             round.pendingBatteries().getCount() + " batteries got no setpoint in round " + number);
       }
-      Thread.sleep(ROUND_INTERVAL.minusNanos(System.nanoTime() - round.startNanos()));
+      Thread.sleep(
+          Duration.ofMillis(roundIntervalMillis)
+              .minusNanos(System.nanoTime() - round.startNanos()));
     }
   }
 

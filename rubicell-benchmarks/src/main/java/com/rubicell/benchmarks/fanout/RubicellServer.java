@@ -6,6 +6,7 @@ import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.loadtest.bench.Administration;
+import com.rubicell.loadtest.fleet.FleetCredentials;
 import com.rubicell.model.csv.FleetRow;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
@@ -28,13 +29,18 @@ final class RubicellServer implements FanOutServer {
   private final ApiClient apiClient;
   private final OperatorClient operator;
   private final int batteryCount;
+  private final Optional<FleetCredentials> credentials;
 
-  RubicellServer(Path directory, int gatewayCount, int batteryCount)
+  RubicellServer(Path directory, int gatewayCount, int batteryCount, boolean usesTls)
       throws IOException, InterruptedException {
     this.batteryCount = batteryCount;
     ObjectNode topology = LocalTopology.createDocument(1, gatewayCount, 1);
-    topology.withObjectProperty("cluster").put("plaintext", true);
+    topology.withObjectProperty("cluster").put("plaintext", !usesTls);
     cluster = LocalCluster.create(directory, topology);
+    credentials =
+        usesTls
+            ? Optional.of(new FleetCredentials(cluster.getDirectory().getAuthorityDirectory()))
+            : Optional.empty();
     cluster.start();
     cluster.waitUntilReady(Duration.ofMinutes(2));
     Administration.enrolFleet(
@@ -60,6 +66,11 @@ final class RubicellServer implements FanOutServer {
   @Override
   public List<InetSocketAddress> getAddresses() {
     return cluster.getDirectory().getGatewayAddresses();
+  }
+
+  @Override
+  public Optional<FleetCredentials> getCredentials() {
+    return credentials;
   }
 
   @Override

@@ -34,14 +34,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The certificates share one key pair and one TLS context, which saves the simulator memory and
  * start-up time, and saves the gateway nothing: every handshake is a full one.
  */
-final class FleetCredentials {
+public final class FleetCredentials {
   private final BulkCertificateIssuer issuer;
   private final PrivateKey privateKey;
   private final Map<String, X509Certificate> certificatesByAlias = new ConcurrentHashMap<>();
   private final Map<SSLEngine, String> aliasesByEngine = new ConcurrentHashMap<>();
   private final SslContext context;
 
-  FleetCredentials(Path authorityDirectory) throws IOException {
+  public FleetCredentials(Path authorityDirectory) throws IOException {
     CertificateAuthority authority = CertificateAuthority.load(authorityDirectory);
     KeyPair keyPair = CertificateAuthority.generateKeyPair();
     issuer = new BulkCertificateIssuer(authorityDirectory, keyPair.getPublic());
@@ -60,7 +60,7 @@ final class FleetCredentials {
     ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
   }
 
-  SslHandler createHandler(Identity identity, InetSocketAddress gateway) {
+  public SslHandler createHandler(Identity identity, InetSocketAddress gateway) {
     String alias = identity.toString();
     certificatesByAlias.computeIfAbsent(
         alias,

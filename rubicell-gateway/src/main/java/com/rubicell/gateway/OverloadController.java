@@ -30,6 +30,12 @@ final class OverloadController {
 
   private static final int MAX_SUSPENDED_BATTERY_COUNT = 16;
 
+  /**
+   * A disconnection cannot be undone, and costs seconds of service. A hub that is read late still
+   * gets setpoints, so it does not leave by itself meanwhile.
+   */
+  private static final int HUB_OVERLOAD_MILLIS = 3000;
+
   /** Hubs that need more of the measured capacity than this would not catch up. */
   private static final double MAX_HUB_SHARE = 0.9;
 
@@ -85,6 +91,7 @@ final class OverloadController {
   private long readCount;
   private long workCount;
   private long hubCheckMillis;
+  private long hubCheckWorkCount;
   private long pacingEndMillis;
   private double admissionsPerMilli;
   private double admissionCredit;
@@ -153,9 +160,17 @@ final class OverloadController {
       // The lag outlasts its cause, so only the rate of reads shows the capacity.
       double readsPerMilli = busyReadCount / Math.max(1, busyMillis);
       double capacity = TARGET_PASS_MILLIS * readsPerMilli;
-      if (overloadedMillis >= INTERVAL_MILLIS && nowMillis - hubCheckMillis >= INTERVAL_MILLIS) {
+      if (nowMillis - hubCheckMillis >= INTERVAL_MILLIS) {
+        // The last interval shows a recovery first, but one fan-out or pause can fill it.
+        double workPerMilli =
+            Math.max(
+                busyWorkCount / Math.max(1, busyMillis),
+                (double) (workCount - hubCheckWorkCount) / (nowMillis - hubCheckMillis));
         hubCheckMillis = nowMillis;
-        disconnectHubs(INTERVAL_MILLIS * busyWorkCount / Math.max(1, busyMillis));
+        hubCheckWorkCount = workCount;
+        if (overloadedMillis >= HUB_OVERLOAD_MILLIS) {
+          disconnectHubs(INTERVAL_MILLIS * workPerMilli);
+        }
       }
       if (overloadedMillis >= INTERVAL_MILLIS && active.size() > MAX_PASS_MILLIS * readsPerMilli) {
         suspendConnections(capacity);

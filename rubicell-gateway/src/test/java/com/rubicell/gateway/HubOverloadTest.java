@@ -68,6 +68,16 @@ class HubOverloadTest {
     assertEquals(HUB_COUNT, rotation.size());
   }
 
+  @Test
+  void disconnectsNoHubInAShortOverload() {
+    runLoop(30_000, HUB_COUNT, 3);
+
+    runLoop(5000, HUB_COUNT, 0.25);
+    runLoop(10_000, HUB_COUNT, 3);
+
+    assertEquals(0, disconnectionCount);
+  }
+
   /** Returns the mean number of hubs whose input is at most 5 s old. */
   private double runLoop(int durationMillis, int hubCount, double cpuShare) {
     long servedCount = 0;

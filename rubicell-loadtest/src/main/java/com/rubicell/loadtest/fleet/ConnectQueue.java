@@ -13,7 +13,8 @@ import java.util.function.Supplier;
  * real fleet does at once. Reconnections are not delayed.
  */
 final class ConnectQueue {
-  private static final int MAX_ATTEMPT_COUNT = 512;
+  /** With more, attempts stall and move to other gateways, and then return during the workload. */
+  private static final int MAX_ATTEMPT_COUNT = 96;
 
   private final EventLoop eventLoop;
   private final ArrayDeque<Runnable> waitingAttempts = new ArrayDeque<>();

@@ -23,13 +23,9 @@ public final class JvmOptions {
   private static final List<String> LIMITED_INLINING_OPTIONS =
       List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000");
 
-  /** The class archive has ZGC's object layout, so it cannot be used with these. */
-  private static final List<String> COMPACT_HEAP_OPTIONS =
-      List.of(
-          "-XX:+UseG1GC",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:+UseCompressedOops",
-          "-XX:SharedArchiveFile=");
+  /** The class archive has another object layout, and would keep 50 MB resident. */
+  private static final List<String> COMPACT_HEADER_OPTIONS =
+      List.of("-XX:+UseCompactObjectHeaders", "-XX:SharedArchiveFile=");
 
   /**
    * A gateway has no election timeout, so it can afford short pauses for a cheaper collector. The
@@ -38,6 +34,8 @@ public final class JvmOptions {
    */
   private static final List<String> GATEWAY_HEAP_OPTIONS =
       List.of(
+          "-XX:+UseG1GC",
+          "-XX:+UseCompressedOops",
           "-XX:ParallelGCThreads=2",
           "-XX:CICompilerCount=2",
           "-XX:MaxGCPauseMillis=30",
@@ -57,6 +55,8 @@ public final class JvmOptions {
   /** Returns the memory of a finished replay. */
   private static final List<String> SETTLER_HEAP_OPTIONS =
       List.of(
+          "-XX:+UseG1GC",
+          "-XX:+UseCompressedOops",
           "-XX:ParallelGCThreads=4",
           "-XX:MaxNewSize=192m",
           "-XX:GCTimeRatio=3",
@@ -110,10 +110,8 @@ public final class JvmOptions {
               "-Xms64m",
               "-Xmx2g"));
     } else if (role == NodeRole.GATEWAY) {
-      options.addAll(COMPACT_HEAP_OPTIONS);
       options.addAll(GATEWAY_HEAP_OPTIONS);
     } else if (role == NodeRole.SETTLER) {
-      options.addAll(COMPACT_HEAP_OPTIONS);
       options.addAll(SETTLER_HEAP_OPTIONS);
     } else {
       options.addAll(
@@ -133,6 +131,7 @@ public final class JvmOptions {
       // journal/gateway-io.md.
       options.add("-XX:TrimNativeHeapInterval=10000");
       options.addAll(LIMITED_INLINING_OPTIONS);
+      options.addAll(COMPACT_HEADER_OPTIONS);
     }
     if (role == NodeRole.GATEWAY && !sharesFewCores) {
       options.addAll(NO_SPECULATION_OPTIONS);

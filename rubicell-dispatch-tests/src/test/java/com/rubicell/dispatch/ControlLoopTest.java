@@ -414,22 +414,29 @@ class ControlLoopTest {
     assertEquals(10_526, (double) fixture.sumPowerWatts("north"), 100);
   }
 
-  /** Delays of up to 30 s leave the gain less certain. */
+  /**
+   * The mean output of inverters that ramp slowly varies by 1% with the order of the levels, even
+   * without a trim. Their setpoints show whether the trim is right.
+   */
   @ParameterizedTest
   @CsvSource({"100, 1, 10000", "100, 3, 500", "100, 30, 1000", "95, 1, 10000", "95, 3, 1000"})
   void holdsMeanOfRandomLevelsAtTheStressRate(
       int percent, int maxDelaySeconds, int rampWattsPerSecond) {
-    double sum = 0;
+    double outputSum = 0;
     for (int seed = 1; seed <= 3; seed++) {
       fixture = new DispatchFixture(seed);
       inverters.clear();
-      sum += measureMeanOutput(percent, maxDelaySeconds, rampWattsPerSecond, seed);
+      MeanRatios ratios = measureMeanRatios(percent, maxDelaySeconds, rampWattsPerSecond, seed);
+      assertEquals(1, ratios.setpointRatio() * percent / 100, 0.002, "seed " + seed);
+      outputSum += ratios.outputRatio();
     }
-    assertEquals(1000, sum / 3, maxDelaySeconds > 3 ? 5 : 3);
+    assertEquals(1, outputSum / 3, rampWattsPerSecond < 10_000 ? 0.02 : 0.003);
   }
 
-  /** Returns the mean output under random levels 1.2 s apart, in thousandths of their mean. */
-  private double measureMeanOutput(
+  private record MeanRatios(double setpointRatio, double outputRatio) {}
+
+  /** Returns the means under random levels 1.2 s apart, divided by the mean level. */
+  private MeanRatios measureMeanRatios(
       int percent, int maxDelaySeconds, int rampWattsPerSecond, long seed) {
     connectFleet(30);
     var random = new SplittableRandom(seed);
@@ -439,6 +446,7 @@ class ControlLoopTest {
       inverter.rampWattsPerSecond = rampWattsPerSecond;
     }
     long levelSum = 0;
+    long setpointSum = 0;
     long outputSum = 0;
     for (int index = 0; index < 500; index++) {
       int watts = 40_000 + 500 * random.nextInt(100) + index;
@@ -447,11 +455,12 @@ class ControlLoopTest {
         fixture.runForMillis(200);
         if (index >= 100) {
           levelSum += watts;
+          setpointSum += fixture.sumPowerWatts("north");
           outputSum += inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
         }
       }
     }
-    return 1000.0 * outputSum / levelSum;
+    return new MeanRatios((double) setpointSum / levelSum, (double) outputSum / levelSum);
   }
 
   @ParameterizedTest

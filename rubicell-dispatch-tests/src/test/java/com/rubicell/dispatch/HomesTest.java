@@ -164,8 +164,8 @@ class HomesTest {
             List.of("north-0", "north-1", "north-2")));
     for (int second = 0; second < 30; second++) {
       fixture.runForMillis(1_000);
-      // The split expects the mean home of each battery, until the next report corrects that.
-      int toleranceWatts = second < 3 ? 2_600 : second < 10 ? 2_000 : 1_000;
+      // Until the next report, homes of up to 1,360 W may replace these three of 720 W in all.
+      int toleranceWatts = second < 3 ? 3 * 1_360 - 720 : second < 10 ? 2_000 : 1_000;
       assertEquals(10_000, sumOutputWatts(), toleranceWatts, "second " + second);
     }
   }

@@ -177,6 +177,10 @@ final class ResponseMonitor extends FailureDetector {
       // A battery that arrives with a setpoint has had most of its time at another gateway.
       updateStep(second - USUAL_RESPONSE_SECONDS + 2 * TOLERANCE_SECONDS);
       isStepIsolated = false;
+      if (isHeld) {
+        minCommandWatts = Math.min(commandWatts, outputWatts);
+        maxCommandWatts = Math.max(commandWatts, outputWatts);
+      }
     } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
       updateMotion(endsRun);
     }
@@ -398,9 +402,11 @@ final class ResponseMonitor extends FailureDetector {
   private void narrowRange(int previousJoules) {
     // A home's power is only assumed until then, and may have changed while its battery was held.
     boolean mayServeHome = !isHeld && (commandWatts != 0 || !hasHomePower);
-    boolean isNearCommand = Math.abs(predictWatts() - outputWatts) < getMinStepWatts();
+    boolean isNearRange =
+        Math.max((long) maxCommandWatts - outputWatts, (long) outputWatts - minCommandWatts)
+            < getMinStepWatts();
     int waitSeconds =
-        !isResponseMeasured && (mayServeHome || isNearCommand)
+        !isResponseMeasured && (mayServeHome || isNearRange)
             ? USUAL_RESPONSE_SECONDS
             : responseSeconds;
     // A command that has lasted half of that time will soon be the whole range.
@@ -459,6 +465,11 @@ final class ResponseMonitor extends FailureDetector {
     int newMaxGain =
         computeGain(greatestWatts, greatestWatts < 0 ? greatestCommandWatts : leastCommandWatts);
     boolean hasConflict = newMinGain > maxGain || newMaxGain < minGain;
+    long elapsedSeconds = lastSecond - changeSecond;
+    if (hasConflict && hasExtraordinaryGain() && elapsedSeconds < MAX_RESPONSE_SECONDS) {
+      // What looked like a loss may have been a response that took longer than before.
+      responseSeconds = Math.max(responseSeconds, (int) elapsedSeconds);
+    }
     // During a response, readings would narrow only one side, which moves the middle.
     if (!hasConflict && !isSettled() && hasSettledGain) {
       return;

@@ -1,6 +1,7 @@
 package com.rubicell.gateway.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.PowerLimits;
@@ -71,6 +72,38 @@ class ResponseMonitorTest {
     recordReadings(1, 3_000, 1_000);
     assertEquals(1_000, (double) monitor.predictWatts(), 10);
     assertTrue(monitor.maxCommandWatts >= 5_000);
+  }
+
+  /** Each row has a lossless battery's reading, and the commands that follow it in one second. */
+  @Test
+  void takesReversalsWithinASecondForNoGain() {
+    int[][] rows = {
+      {-3_771, -1_277, -3_767, 1_250},
+      {1_248, 1_250},
+      {1_246, 2_430},
+      {2_435},
+      {2_425},
+      {2_432},
+      {2_433, -2_848, 2_653},
+      {2_650, -2_848, 3_548},
+      {3_553, 2_051, 3_417},
+      {3_419, 2_886},
+      {2_886, 2_051},
+      {2_046},
+      {2_051}
+    };
+    recordReadings(3, 0, 0);
+    recordReadings(5, -3_767, -3_767);
+    int commandWatts = -3_767;
+    for (int[] row : rows) {
+      recordReadings(1, row[0], commandWatts);
+      assertEquals(commandWatts, (double) monitor.predictWatts(), 20, "second " + second);
+      assertFalse(monitor.isUnresponsive());
+      for (int index = 1; index < row.length; index++) {
+        commandWatts = row[index];
+        monitor.recordCommand(commandWatts, second * 1000 + 200L * index);
+      }
+    }
   }
 
   /** A setpoint that equals the home power shows no response time. */

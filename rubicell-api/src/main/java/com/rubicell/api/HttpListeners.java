@@ -149,7 +149,7 @@ public final class HttpListeners {
         .setTrustOptions(
             new PemTrustOptions()
                 .addCertValue(
-                    Buffer.buffer(Pem.formatCertificate(credentials.authorityCertificate()))))
+                    Buffer.buffer(Pem.formatCertificates(credentials.authorityCertificates()))))
         .setKeyCertOptions(
             new PemKeyCertOptions()
                 .setCertValue(Buffer.buffer(Pem.formatCertificate(credentials.certificate())))

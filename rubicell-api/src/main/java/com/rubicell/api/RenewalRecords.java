@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.rubicell.security.AuthorityNames;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.PrivateFiles;
 import java.io.IOException;
@@ -19,7 +20,12 @@ record RenewalRecords(Path directory) {
     var text = new StringBuilder(CertificateSummary.CSV_HEADER + "\n");
     try (var files = Files.newDirectoryStream(directory, "*.csv")) {
       for (Path file : files) {
-        text.append(Files.readString(file));
+        String row = Files.readString(file);
+        // The rows of earlier releases end with the expiry time.
+        text.append(
+            row.endsWith("Z\n")
+                ? row.strip() + "," + AuthorityNames.FIRST_RENEWAL_NAME + "\n"
+                : row);
       }
     }
     return text.toString().getBytes(StandardCharsets.UTF_8);

@@ -10,6 +10,7 @@ import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
 import com.rubicell.security.Revocations;
 import com.rubicell.security.SigningRequests;
+import com.rubicell.security.TlsProvider;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -30,6 +31,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Renews the certificates of batteries and hubs by EST (RFC 7030). It has its own port and threads,
@@ -38,17 +42,18 @@ import java.util.function.BooleanSupplier;
 public final class RenewalServer {
   public static final String RECORDS_PATH = "/renewals";
   static final String REENROLL_PATH = "/.well-known/est/simplereenroll";
+  private static final Logger LOGGER = LoggerFactory.getLogger(RenewalServer.class);
   private static final String CONTENT_TYPE = "application/pkcs7-mime; smime-type=certs-only";
   private static final int MAX_REQUEST_BYTES = 8 << 10;
   private static final int MAX_CONNECTION_COUNT = 4096;
   private static final long MAX_CONNECTION_AGE_MILLIS = 60_000;
 
   private final DispatchAccess access;
-  private final CertificateAuthority authority;
   private final Revocations revocations;
   private final RenewalRecords records;
   private final Vertx vertx = HttpListeners.createVertx();
   private final ApiServer authenticator;
+  private volatile CertificateAuthority authority;
   private int connectionCount;
 
   private RenewalServer(
@@ -59,6 +64,7 @@ public final class RenewalServer {
       throws IOException {
     this.access = access;
     authority = CertificateAuthority.load(directory);
+    node.getTlsProvider().orElseThrow().addRenewalListener(_ -> reloadAuthority(directory));
     revocations = node.getRevocations();
     records = new RenewalRecords(Files.createDirectories(directory.resolve("issued")));
     authenticator = new ApiServer(node, new CallerLimits(vertx), hasCurrentRevocations);
@@ -79,16 +85,30 @@ public final class RenewalServer {
   }
 
   private void startListener(NodeContext node) throws IOException, InterruptedException {
-    byte[] authorities =
-        Pem.encodePkcs7(
-            List.of(
-                node.getTlsProvider().orElseThrow().getCredentials().authorityCertificate(),
-                authority.getCertificate()));
+    TlsProvider tls = node.getTlsProvider().orElseThrow();
     var router = new ApiRouter(vertx, this::authenticateCaller);
     router.addAnonymous(
         HttpMethod.GET,
         "/.well-known/est/cacerts",
-        routing -> sendCertificates(routing, authorities));
+        routing ->
+            sendCertificates(
+                routing,
+                Pem.encodePkcs7(
+                    Stream.concat(
+                            tls.getCredentials().authorityCertificates().stream(),
+                            authority.getCertificates().stream())
+                        .toList())));
+    // Unlike cacerts, this omits the renewal authority, which a device must not trust for servers.
+    router.addAnonymous(
+        HttpMethod.GET,
+        "/" + Credentials.AUTHORITY_FILE,
+        routing ->
+            ApiRequest.writeBytes(
+                routing,
+                200,
+                "application/x-pem-file",
+                Pem.formatCertificates(tls.getCredentials().authorityCertificates())
+                    .getBytes(StandardCharsets.US_ASCII)));
     router.addPost(
         REENROLL_PATH,
         Set.of(AccessRole.BATTERY, AccessRole.HUB),
@@ -111,10 +131,18 @@ public final class RenewalServer {
         router.getRouter());
   }
 
+  private void reloadAuthority(Path directory) {
+    try {
+      authority = CertificateAuthority.load(directory);
+    } catch (IOException e) {
+      LOGGER.error("keeping the previous renewal authority: {}", e.toString());
+    }
+  }
+
   private HttpServerOptions createOptions(Optional<Credentials> credentials) {
     HttpServerOptions options = HttpListeners.createOptions(credentials, ClientAuth.REQUEST);
     ((PemTrustOptions) options.getTrustOptions())
-        .addCertValue(Buffer.buffer(Pem.formatCertificate(authority.getCertificate())));
+        .addCertValue(Buffer.buffer(Pem.formatCertificates(authority.getCertificates())));
     return options;
   }
 

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
@@ -31,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,18 +58,6 @@ public final class CertificateCommand {
     PrivateFiles.write(
         outputDirectory.resolve(Credentials.CERTIFICATE_FILE), Pem.formatCertificate(certificate));
     printCertificate(certificate, outputDirectory);
-  }
-
-  private static void recordCertificate(ClusterDirectory directory, X509Certificate... certificates)
-      throws IOException {
-    new CertificateInventory(directory)
-        .addCertificates(Stream.of(certificates).map(CertificateSummary::fromCertificate).toList());
-  }
-
-  private static List<String> listHosts(ClusterDirectory directory, Identity identity) {
-    return identity.role() == AccessRole.NODE
-        ? ClusterInitializer.listCertificateHosts(directory, NodeId.parse(identity.name()))
-        : List.of();
   }
 
   private static void printCertificate(X509Certificate certificate, Path outputDirectory) {
@@ -150,10 +136,12 @@ public final class CertificateCommand {
       var identity = new Identity(role, name);
       PublicKey publicKey =
           requestFile == null ? createKey() : SigningRequests.readPublicKey(requestFile);
+      var inventory = new CertificateInventory(directory);
+      List<String> hosts = inventory.listHosts(identity);
       X509Certificate certificate =
-          authority.issueCertificate(identity, publicKey, listHosts(directory, identity), validity);
-      recordCertificate(directory, certificate);
-      authority.writeRsaCredentials(identity, listHosts(directory, identity), outputDirectory);
+          authority.issueCertificate(identity, publicKey, hosts, validity);
+      inventory.addCertificates(List.of(CertificateSummary.fromCertificate(certificate)));
+      authority.writeRsaCredentials(identity, hosts, outputDirectory);
       writeCertificate(authority, certificate, outputDirectory);
       return 0;
     }
@@ -198,11 +186,9 @@ public final class CertificateCommand {
       for (Path directory : directories) {
         X509Certificate previous =
             Pem.readCertificate(directory.resolve(Credentials.CERTIFICATE_FILE));
-        try {
-          previous.verify(authority.getCertificate().getPublicKey());
-        } catch (GeneralSecurityException e) {
+        if (!Identity.isSignedByAny(previous, authority.getCertificates())) {
           throw new IllegalArgumentException(
-              "the certificate in " + directory + " is not from this cluster's authority", e);
+              "the certificate in " + directory + " is not from this cluster's authority");
         }
         Identity identity = Identity.fromCertificate(previous);
         if (!Files.exists(directory.resolve(Credentials.KEY_FILE))) {
@@ -215,11 +201,7 @@ public final class CertificateCommand {
                   + " and use 'certificate issue --request'");
         }
         var summary = CertificateSummary.fromCertificate(previous);
-        if (revocations.isRevoked(
-            identity.toString(),
-            summary.serialNumber(),
-            summary.issueSecond(),
-            summary.predecessorSuffixes())) {
+        if (summary.isRevoked(revocations)) {
           System.err.println(
               "the certificate of "
                   + identity
@@ -229,14 +211,10 @@ public final class CertificateCommand {
           exitStatus = 1;
           continue;
         }
-        // A new key, because renewing the old one would undo a revocation.
-        Credentials renewed =
-            authority.issueCredentials(identity, listHosts(clusterDirectory, identity));
-        // The only record of a certificate of cluster init is the file that is replaced here.
-        recordCertificate(clusterDirectory, renewed.certificate(), previous);
-        renewed.save(directory);
-        authority.writeRsaCredentials(identity, listHosts(clusterDirectory, identity), directory);
-        printCertificate(renewed.certificate(), directory);
+        printCertificate(
+            new CertificateInventory(clusterDirectory)
+                .renewCredentials(authority, summary, directory),
+            directory);
       }
       return exitStatus;
     }

@@ -76,7 +76,7 @@ final class IssueBatchCommand implements Callable<Integer> {
     Files.createDirectories(outputDirectory);
     Files.writeString(
         outputDirectory.resolve(Credentials.AUTHORITY_FILE),
-        Pem.formatCertificate(authority.getCertificate()));
+        Pem.formatCertificates(authority.getCertificates()));
     new CertificateInventory(directory)
         .addCertificates(certificates.stream().map(IssuedCertificate::summary).toList());
     for (IssuedCertificate certificate : certificates) {

@@ -40,6 +40,7 @@ public final class Main {
           "cluster",
           "node",
           "certificate",
+          "authority",
           "console",
           "dispatch",
           "fleet",

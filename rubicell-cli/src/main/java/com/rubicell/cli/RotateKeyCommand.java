@@ -2,6 +2,7 @@ package com.rubicell.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.attestation.AttestationException;
+import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.client.operator.ApiClient;
@@ -9,6 +10,7 @@ import com.rubicell.client.statement.StatementClient;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.NodeSigningKeys;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Spec;
 /** The {@code statement rotate-key} command. */
 @Command(
     name = "rotate-key",
-    description = "Give a settler a new signing key. Earlier statements stay valid.")
+    description = "Give a settler or an api node a new signing key. Earlier signatures stay valid.")
 final class RotateKeyCommand implements Callable<Integer> {
   /** One seal may be in progress, and the files need time to reach the hosts. */
   private static final int MIN_SEAL_DISTANCE = 3;
@@ -47,8 +49,8 @@ final class RotateKeyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
-  @Parameters(paramLabel = "SETTLER", description = "For example settler-0.")
-  private String settlerName = "";
+  @Parameters(paramLabel = "NODE", description = "For example settler-0 or api-0.")
+  private String nodeName = "";
 
   @Option(
       names = "--first-seal",
@@ -57,13 +59,49 @@ final class RotateKeyCommand implements Callable<Integer> {
           "The first seal that the new key signs (default: the third after the last journaled).")
   private @Nullable Long requestedFirstSeal;
 
+  @Option(
+      names = "--activate",
+      description = "Let an api node sign with its new key, once the auditors trust that.")
+  private boolean activatesKey;
+
   @Override
   public Integer call() throws IOException {
     ClusterDirectory cluster = connection.openClusterDirectory();
-    NodeId settler = NodeId.parse(settlerName);
-    if (settler.role() != NodeRole.SETTLER || !cluster.getTopology().contains(settler)) {
-      throw new IllegalArgumentException(settler + " is not a settler of this cluster");
+    NodeId node = NodeId.parse(nodeName);
+    boolean isSettler = node.role() == NodeRole.SETTLER;
+    if (!(isSettler || node.role() == NodeRole.API) || !cluster.getTopology().contains(node)) {
+      throw new IllegalArgumentException(node + " is not a settler or an api node of this cluster");
     }
+    if (isSettler ? activatesKey : requestedFirstSeal != null) {
+      throw new IllegalArgumentException(
+          (isSettler ? "--activate" : "--first-seal") + " does not apply to " + node);
+    }
+    if (isSettler) {
+      rotateSettlerKey(cluster, node);
+    } else {
+      rotateReceiptKey(cluster, node);
+    }
+    return 0;
+  }
+
+  private void rotateReceiptKey(ClusterDirectory cluster, NodeId node) throws IOException {
+    var keys = new NodeSigningKeys(cluster);
+    if (activatesKey) {
+      keys.activateReceiptKey(node);
+    } else {
+      keys.addReceiptKey(node);
+    }
+    spec.commandLine()
+        .getOut()
+        .println(
+            activatesKey
+                ? "Copy the " + SigningKey.FILE_NAME + " of " + node + " to its host."
+                : "Give auditors "
+                    + cluster.getTrustFile()
+                    + ", and then repeat this with --activate.");
+  }
+
+  private void rotateSettlerKey(ClusterDirectory cluster, NodeId settler) throws IOException {
     long firstSeal = chooseFirstSeal(cluster.configuration().getSettings());
     TrustFile previous;
     TrustFile trustFile;
@@ -86,7 +124,6 @@ final class RotateKeyCommand implements Callable<Integer> {
             "%s signs with its new key from seal %s. Before then, copy that key and the trust file to"
                 + " separate settler hosts, and give auditors %s.%n",
             settler, firstSeal, cluster.getTrustFile());
-    return 0;
   }
 
   /**

@@ -235,6 +235,9 @@ public final class Gateway {
     }
     for (int count = Math.ceilDiv(sweepQueue.size(), TICKS_PER_SWEEP); count > 0; count--) {
       DeviceConnection connection = sweepQueue.removeFirst();
+      if (revocations.hasOutgoingAuthority()) {
+        connection.checkCertificate(); // Records who still uses an old certificate.
+      }
       if (!connection.isClosed()) {
         connection.checkTimers(tickMillis);
         sweepQueue.addLast(connection);

@@ -5,6 +5,7 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RevocationList;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -53,8 +54,6 @@ public final class CertificateAuthority {
   /** The subdirectory of a gateway's directory with its credentials for RSA cipher suites. */
   public static final String RSA_DIRECTORY = "rsa";
 
-  static final X500Principal RENEWAL_SUBJECT =
-      new X500Principal("CN=devices,O=Rubicell renewal authority");
   static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
@@ -70,12 +69,20 @@ public final class CertificateAuthority {
   private static final int RSA_KEY_BITS = 2048;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final X509Certificate certificate;
-  private final PrivateKey privateKey;
+  /** A self-signed certificate and its key. */
+  record Signer(X509Certificate certificate, PrivateKey key) {}
 
-  private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
-    this.certificate = certificate;
-    this.privateKey = privateKey;
+  /** The old and the new certificate during a rotation; see {@link RotationStep}. */
+  private final List<X509Certificate> certificates;
+
+  private final Signer clientSigner;
+  private final Signer nodeSigner;
+
+  private CertificateAuthority(
+      List<X509Certificate> certificates, Signer clientSigner, Signer nodeSigner) {
+    this.certificates = certificates;
+    this.clientSigner = clientSigner;
+    this.nodeSigner = nodeSigner;
   }
 
   /** Creates an authority and stores it in {@code directory}. */
@@ -90,28 +97,39 @@ public final class CertificateAuthority {
    * the ports that list it as a trust anchor accept its certificates.
    */
   public static CertificateAuthority createForRenewal() {
-    return createSelfSigned(RENEWAL_SUBJECT);
+    return createFirst(Optional.empty());
   }
 
-  /** Writes the key, then the certificate, into {@code directory}. */
+  /** Writes the key that signs clients, then the certificates, into {@code directory}. */
   public void save(Path directory) throws IOException {
-    PrivateFiles.write(directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(privateKey));
+    PrivateFiles.write(
+        directory.resolve(Credentials.KEY_FILE), Pem.formatPrivateKey(clientSigner.key()));
     saveCertificate(directory);
   }
 
   public void saveCertificate(Path directory) throws IOException {
     PrivateFiles.write(
-        directory.resolve(Credentials.AUTHORITY_FILE), Pem.formatCertificate(certificate));
+        directory.resolve(Credentials.AUTHORITY_FILE), Pem.formatCertificates(certificates));
   }
 
   /** Creates an authority whose key is never stored. */
   public static CertificateAuthority createInMemory(String clusterId) {
-    return createSelfSigned(
-        new X500Principal("CN=" + clusterId + ",O=Rubicell certificate authority"));
+    return createFirst(Optional.of(clusterId));
   }
 
-  private static CertificateAuthority createSelfSigned(X500Principal subject) {
+  private static CertificateAuthority createFirst(Optional<String> clusterId) {
+    Signer signer =
+        createSelfSigned(AuthorityNames.createFirstSubject(clusterId), generateKeyPair());
+    return new CertificateAuthority(List.of(signer.certificate()), signer, signer);
+  }
+
+  static Signer createSuccessor(X509Certificate predecessor) {
     KeyPair keyPair = generateKeyPair();
+    return createSelfSigned(
+        AuthorityNames.createSuccessorSubject(predecessor, keyPair.getPublic()), keyPair);
+  }
+
+  private static Signer createSelfSigned(X500Principal subject, KeyPair keyPair) {
     X509Certificate certificate;
     try {
       certificate =
@@ -133,13 +151,33 @@ public final class CertificateAuthority {
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot create the authority certificate", e);
     }
-    return new CertificateAuthority(certificate, keyPair.getPrivate());
+    return new Signer(certificate, keyPair.getPrivate());
   }
 
   public static CertificateAuthority load(Path directory) throws IOException {
+    List<X509Certificate> certificates =
+        Pem.readCertificates(directory.resolve(Credentials.AUTHORITY_FILE));
+    Signer clientSigner = loadSigner(directory.resolve(Credentials.KEY_FILE), certificates);
+    Path nodeKeyFile = directory.resolve(RotationStep.NODE_KEY_FILE);
     return new CertificateAuthority(
-        Pem.readCertificate(directory.resolve(Credentials.AUTHORITY_FILE)),
-        Pem.readPrivateKey(directory.resolve(Credentials.KEY_FILE)));
+        certificates,
+        clientSigner,
+        Files.exists(nodeKeyFile) ? loadSigner(nodeKeyFile, certificates) : clientSigner);
+  }
+
+  private static Signer loadSigner(Path keyFile, List<X509Certificate> certificates)
+      throws IOException {
+    PrivateKey key = Pem.readPrivateKey(keyFile);
+    try {
+      for (X509Certificate certificate : certificates) {
+        if (Credentials.isKeyOf(certificate, key, SIGNATURE_ALGORITHM)) {
+          return new Signer(certificate, key);
+        }
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(keyFile + " must be a key for " + SIGNATURE_ALGORITHM, e);
+    }
+    throw new IOException(keyFile + " belongs to no certificate in " + Credentials.AUTHORITY_FILE);
   }
 
   public static KeyPair generateKeyPair() {
@@ -167,15 +205,30 @@ public final class CertificateAuthority {
     }
   }
 
+  /** Returns the certificate under which clients' certificates are issued. */
   public X509Certificate getCertificate() {
-    return certificate;
+    return clientSigner.certificate();
+  }
+
+  /** Returns the certificates to trust, oldest first. */
+  public List<X509Certificate> getCertificates() {
+    return certificates;
+  }
+
+  /** Returns the name of the authority that now signs the certificates of {@code identity}. */
+  public String getIssuerName(Identity identity) {
+    return AuthorityNames.getName(selectSigner(identity).certificate());
+  }
+
+  private Signer selectSigner(Identity identity) {
+    return identity.role() == AccessRole.NODE ? nodeSigner : clientSigner;
   }
 
   /** Issues a certificate for a new key. */
   public Credentials issueCredentials(Identity identity, List<String> hosts) {
     KeyPair keyPair = generateKeyPair();
     return new Credentials(
-        certificate, issueCertificate(identity, keyPair.getPublic(), hosts), keyPair.getPrivate());
+        certificates, issueCertificate(identity, keyPair.getPublic(), hosts), keyPair.getPrivate());
   }
 
   /**
@@ -194,7 +247,7 @@ public final class CertificateAuthority {
       KeyPair keyPair = generator.generateKeyPair();
       X509v3CertificateBuilder builder =
           createBuilder(
-                  certificate.getSubjectX500Principal(),
+                  nodeSigner.certificate().getSubjectX500Principal(),
                   createSerialNumber(),
                   new X500Principal("CN=" + identity.name() + ",O=Rubicell RSA server"),
                   keyPair.getPublic(),
@@ -204,7 +257,7 @@ public final class CertificateAuthority {
                   Extension.authorityKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils()
-                      .createAuthorityKeyIdentifier(certificate.getPublicKey()))
+                      .createAuthorityKeyIdentifier(nodeSigner.certificate().getPublicKey()))
               .addExtension(
                   Extension.keyUsage,
                   true,
@@ -214,7 +267,8 @@ public final class CertificateAuthority {
                   false,
                   new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
               .addExtension(Extension.subjectAlternativeName, false, createHostNames(hosts));
-      new Credentials(certificate, signCertificate(builder, privateKey), keyPair.getPrivate())
+      new Credentials(
+              certificates, signCertificate(builder, nodeSigner.key()), keyPair.getPrivate())
           .save(directory.resolve(RSA_DIRECTORY));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue an RSA certificate for " + identity, e);
@@ -264,11 +318,12 @@ public final class CertificateAuthority {
       throw new IllegalArgumentException(
           identity + " needs an elliptic-curve key, but has " + publicKey.getAlgorithm());
     }
+    Signer signer = selectSigner(identity);
     Instant now = Instant.now();
     try {
       X509v3CertificateBuilder builder =
           createBuilder(
-                  certificate.getSubjectX500Principal(),
+                  signer.certificate().getSubjectX500Principal(),
                   predecessor
                       .map(CertificateAuthority::createRenewalSerialNumber)
                       .orElseGet(CertificateAuthority::createSerialNumber),
@@ -280,7 +335,7 @@ public final class CertificateAuthority {
                   Extension.authorityKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils()
-                      .createAuthorityKeyIdentifier(certificate.getPublicKey()))
+                      .createAuthorityKeyIdentifier(signer.certificate().getPublicKey()))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(
                   Extension.extendedKeyUsage,
@@ -306,7 +361,7 @@ public final class CertificateAuthority {
       if (isNode) {
         builder.addExtension(Extension.subjectAlternativeName, false, createHostNames(hosts));
       }
-      return signCertificate(builder, privateKey);
+      return signCertificate(builder, signer.key());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for " + identity, e);
     }

@@ -11,18 +11,24 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * A certificate, its private key and the authority to trust, stored as three PEM files in one
+ * A certificate, its private key and the authorities to trust, stored as three PEM files in one
  * directory.
+ *
+ * @param authorityCertificates one, or the old and the new one during a rotation
  */
 public record Credentials(
-    X509Certificate authorityCertificate, X509Certificate certificate, PrivateKey privateKey) {
+    List<X509Certificate> authorityCertificates,
+    X509Certificate certificate,
+    PrivateKey privateKey) {
   public static final String AUTHORITY_FILE = "ca.pem";
   public static final String CERTIFICATE_FILE = "certificate.pem";
   public static final String KEY_FILE = "key.pem";
@@ -34,16 +40,21 @@ public record Credentials(
   private static final OpenSslCertificateCompressionConfig NO_COMPRESSION =
       OpenSslCertificateCompressionConfig.newBuilder().build();
 
+  public Credentials(
+      X509Certificate authorityCertificate, X509Certificate certificate, PrivateKey privateKey) {
+    this(List.of(authorityCertificate), certificate, privateKey);
+  }
+
   public static Credentials load(Path directory) throws IOException {
     return new Credentials(
-        Pem.readCertificate(directory.resolve(AUTHORITY_FILE)),
+        Pem.readCertificates(directory.resolve(AUTHORITY_FILE)),
         Pem.readCertificate(directory.resolve(CERTIFICATE_FILE)),
         Pem.readPrivateKey(directory.resolve(KEY_FILE)));
   }
 
   public void save(Path directory) throws IOException {
     PrivateFiles.write(
-        directory.resolve(AUTHORITY_FILE), Pem.formatCertificate(authorityCertificate));
+        directory.resolve(AUTHORITY_FILE), Pem.formatCertificates(authorityCertificates));
     PrivateFiles.write(directory.resolve(KEY_FILE), Pem.formatPrivateKey(privateKey));
     PrivateFiles.write(directory.resolve(CERTIFICATE_FILE), Pem.formatCertificate(certificate));
   }
@@ -57,7 +68,7 @@ public record Credentials(
     return SslContextBuilder.forServer(privateKey, certificate)
         .sslProvider(SslProvider.OPENSSL)
         .keyStoreType(KEY_STORE_TYPE)
-        .trustManager(authorityCertificate)
+        .trustManager(authorityCertificates)
         .clientAuth(ClientAuth.REQUIRE)
         .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, NO_COMPRESSION);
   }
@@ -71,7 +82,7 @@ public record Credentials(
         .sslProvider(SslProvider.OPENSSL)
         .keyStoreType(KEY_STORE_TYPE)
         .keyManager(privateKey, certificate)
-        .trustManager(authorityCertificate)
+        .trustManager(authorityCertificates)
         .endpointIdentificationAlgorithm("HTTPS");
   }
 
@@ -86,9 +97,7 @@ public record Credentials(
   /** Returns a context for the JDK's HTTP client. */
   public SSLContext createJdkContext() {
     try {
-      KeyStore keyStore = KeyStore.getInstance(KEY_STORE_TYPE);
-      keyStore.load(null, null);
-      keyStore.setCertificateEntry("authority", authorityCertificate);
+      KeyStore keyStore = createTrustStore(authorityCertificates);
       var trustManagers = TrustManagerFactory.getInstance("PKIX");
       trustManagers.init(keyStore);
       keyStore.setKeyEntry("client", privateKey, new char[0], new X509Certificate[] {certificate});
@@ -100,6 +109,26 @@ public record Credentials(
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalStateException("cannot create a TLS context for " + getIdentity(), e);
     }
+  }
+
+  public static KeyStore createTrustStore(List<X509Certificate> authorities)
+      throws IOException, GeneralSecurityException {
+    KeyStore keyStore = KeyStore.getInstance(KEY_STORE_TYPE);
+    keyStore.load(null, null);
+    for (X509Certificate authority : authorities) {
+      keyStore.setCertificateEntry("authority-" + keyStore.size(), authority);
+    }
+    return keyStore;
+  }
+
+  /** Returns whether {@code key} is the private key of {@code certificate}. */
+  static boolean isKeyOf(X509Certificate certificate, PrivateKey key, String algorithm)
+      throws GeneralSecurityException {
+    var signature = Signature.getInstance(algorithm);
+    signature.initSign(key);
+    byte[] proof = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(proof);
   }
 
   /** Names the identity only, so that logging an instance discloses no key. */

@@ -4,6 +4,7 @@ import com.rubicell.protocol.NodeId;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -44,7 +45,7 @@ public record Identity(AccessRole role, String name) {
     }
     var identity = new Identity(AccessRole.parse(matcher.group(2)), matcher.group(1));
     if (!identity.role.isDevice()
-        && certificate.getIssuerX500Principal().equals(CertificateAuthority.RENEWAL_SUBJECT)) {
+        && AuthorityNames.isRenewalAuthority(certificate.getIssuerX500Principal())) {
       throw new IllegalArgumentException(
           "the renewal authority certifies only batteries and hubs, but signed " + identity);
     }
@@ -71,6 +72,10 @@ public record Identity(AccessRole role, String name) {
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalArgumentException("the peer presented no certificate", e);
     }
+  }
+
+  public static boolean isSignedByAny(Certificate certificate, List<X509Certificate> authorities) {
+    return authorities.stream().anyMatch(authority -> isSignedBy(certificate, authority));
   }
 
   private static boolean isSignedBy(Certificate certificate, Certificate issuer) {

@@ -11,10 +11,11 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMException;
@@ -45,6 +46,10 @@ public final class Pem {
     }
   }
 
+  public static String formatCertificates(List<X509Certificate> certificates) {
+    return certificates.stream().map(Pem::formatCertificate).collect(Collectors.joining());
+  }
+
   /** Returns a certs-only PKCS #7 message in base64 without boundary lines, as EST sends it. */
   public static byte[] encodePkcs7(List<X509Certificate> certificates) {
     try {
@@ -64,20 +69,37 @@ public final class Pem {
 
   /** Returns the content of the first block with {@code label}, which keytool prefixes with NEW. */
   public static byte[] readBlock(Path file, String label) throws IOException {
-    Matcher matcher =
+    return readBlocks(file, label).getFirst();
+  }
+
+  private static List<byte[]> readBlocks(Path file, String label) throws IOException {
+    List<byte[]> blocks =
         Pattern.compile("-----BEGIN (?:NEW )?" + label + "-----([^-]+)-----END ")
-            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-    if (!matcher.find()) {
+            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+            .results()
+            .map(match -> Base64.getMimeDecoder().decode(match.group(1)))
+            .toList();
+    if (blocks.isEmpty()) {
       throw new IOException(file + " has no PEM block labelled " + label);
     }
-    return Base64.getMimeDecoder().decode(matcher.group(1));
+    return blocks;
   }
 
   public static X509Certificate readCertificate(Path file) throws IOException {
+    return readCertificates(file).getFirst();
+  }
+
+  /** Returns at least one certificate. */
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
     try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(readBlock(file, "CERTIFICATE")));
+      var certificates = new ArrayList<X509Certificate>();
+      for (byte[] block : readBlocks(file, "CERTIFICATE")) {
+        certificates.add(
+            (X509Certificate)
+                CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(block)));
+      }
+      return List.copyOf(certificates);
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " is not an X.509 certificate: " + e.getMessage(), e);
     }

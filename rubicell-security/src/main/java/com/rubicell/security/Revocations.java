@@ -3,7 +3,9 @@ package com.rubicell.security;
 import com.rubicell.protocol.RevocationList;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -12,6 +14,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * certificate after its handshake. Thread-safe.
  */
 public final class Revocations {
+  private static final int MAX_HOLDER_COUNT = 10;
+
+  /** Every open connection is checked more often than this. */
+  private static final long HOLDER_TIMEOUT_MILLIS = 7000;
+
+  private final Map<Identity, Long> lastUseMillisByHolder = new HashMap<>();
+  private volatile Optional<TrustedAuthorities> authorities = Optional.empty();
+  private volatile boolean hasOutgoingAuthority;
   private final RevocationList list = new RevocationList();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
@@ -28,11 +38,7 @@ public final class Revocations {
 
   /** Returns why {@code certificate} is refused at Unix time {@code nowMillis}, if it is. */
   public Optional<String> findRefusal(CertificateSummary certificate, long nowMillis) {
-    if (list.isRevoked(
-        certificate.identity().toString(),
-        certificate.serialNumber(),
-        certificate.issueSecond(),
-        certificate.predecessorSuffixes())) {
+    if (certificate.isRevoked(list)) {
       return Optional.of("the certificate of " + certificate.identity() + " is revoked");
     }
     if (nowMillis / 1000 >= certificate.expirySecond()) {
@@ -42,7 +48,54 @@ public final class Revocations {
               + " expired at "
               + Instant.ofEpochSecond(certificate.expirySecond()));
     }
+    if (authorities
+        .filter(trusted -> !trusted.names().contains(certificate.issuerName()))
+        .isPresent()) {
+      return Optional.of(
+          "the authority of the certificate of " + certificate.identity() + " is retired");
+    }
+    if (isOutgoing(certificate)) {
+      recordHolder(certificate.identity(), nowMillis);
+    }
     return Optional.empty();
+  }
+
+  /** Refuses the certificates of all other authorities, and calls the listeners after a change. */
+  public void setAuthorities(TrustedAuthorities trusted) {
+    if (!authorities.equals(Optional.of(trusted))) {
+      authorities = Optional.of(trusted);
+      hasOutgoingAuthority = !trusted.outgoingNames().isEmpty();
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** While this holds, {@link #findRefusal} must be called for each connection every 5 s. */
+  public boolean hasOutgoingAuthority() {
+    return hasOutgoingAuthority;
+  }
+
+  /** Returns whether the authority of {@code certificate} is about to be retired. */
+  public boolean isOutgoing(CertificateSummary certificate) {
+    return hasOutgoingAuthority
+        && authorities.orElseThrow().outgoingNames().contains(certificate.issuerName());
+  }
+
+  /** Returns some of the identities that have just used a certificate that {@link #isOutgoing}. */
+  public synchronized List<String> listOutgoingHolders(long nowMillis) {
+    removeIdleHolders(nowMillis);
+    return lastUseMillisByHolder.keySet().stream().map(Identity::toString).sorted().toList();
+  }
+
+  private synchronized void recordHolder(Identity holder, long nowMillis) {
+    removeIdleHolders(nowMillis);
+    if (lastUseMillisByHolder.size() < MAX_HOLDER_COUNT
+        || lastUseMillisByHolder.containsKey(holder)) {
+      lastUseMillisByHolder.put(holder, nowMillis);
+    }
+  }
+
+  private void removeIdleHolders(long nowMillis) {
+    lastUseMillisByHolder.values().removeIf(millis -> nowMillis - millis > HOLDER_TIMEOUT_MILLIS);
   }
 
   /** Returns why {@code certificate} is refused now, if it is. */

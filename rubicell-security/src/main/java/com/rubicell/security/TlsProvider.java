@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
-import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +31,7 @@ public final class TlsProvider {
       SslContext client,
       SslContext admin,
       DeviceContexts device,
+      TrustedAuthorities authorities,
       Instant expiry) {}
 
   private final Path directory;
@@ -46,6 +47,10 @@ public final class TlsProvider {
 
   public Credentials getCredentials() {
     return contexts.credentials();
+  }
+
+  public TrustedAuthorities getAuthorities() {
+    return contexts.authorities();
   }
 
   /** Returns when the first of the node's certificates expires. */
@@ -96,8 +101,15 @@ public final class TlsProvider {
                 + getCredentials().getIdentity());
       }
       credentials.certificate().checkValidity();
-      credentials.certificate().verify(getCredentials().authorityCertificate().getPublicKey());
-      credentials.certificate().verify(credentials.authorityCertificate().getPublicKey());
+      if (!Stream.of(getCredentials(), credentials)
+          .allMatch(
+              trusting ->
+                  Identity.isSignedByAny(
+                      credentials.certificate(), trusting.authorityCertificates()))) {
+        throw new IOException(
+            "the certificate must be from an authority in both the previous and the new "
+                + Credentials.AUTHORITY_FILE);
+      }
       contexts = renewed;
       renewalListeners.forEach(listener -> listener.accept(credentials));
       LOGGER.info(
@@ -114,7 +126,13 @@ public final class TlsProvider {
   private static Contexts loadContexts(Path directory) throws IOException {
     Credentials credentials = Credentials.load(directory);
     checkKeyMatchesCertificate(credentials, CertificateAuthority.SIGNATURE_ALGORITHM, directory);
-    List<X509Certificate> deviceAuthorities = listDeviceAuthorities(credentials, directory);
+    Path renewalFile =
+        directory.resolve(CertificateAuthority.RENEWAL_DIRECTORY, Credentials.AUTHORITY_FILE);
+    List<X509Certificate> renewalAuthorities =
+        Files.exists(renewalFile) ? Pem.readCertificates(renewalFile) : List.of();
+    List<X509Certificate> deviceAuthorities =
+        Stream.concat(credentials.authorityCertificates().stream(), renewalAuthorities.stream())
+            .toList();
     SslContext ecdsa = credentials.createServerBuilder().trustManager(deviceAuthorities).build();
     Path rsaDirectory = directory.resolve(CertificateAuthority.RSA_DIRECTORY);
     SslContext rsa = ecdsa;
@@ -132,26 +150,15 @@ public final class TlsProvider {
         credentials.createClientContext(),
         credentials.createServerBuilder().clientAuth(ClientAuth.OPTIONAL).build(),
         new DeviceContexts(ecdsa, rsa),
+        TrustedAuthorities.fromCertificates(
+            credentials.authorityCertificates(), renewalAuthorities),
         expiry);
-  }
-
-  private static List<X509Certificate> listDeviceAuthorities(
-      Credentials credentials, Path directory) throws IOException {
-    Path file =
-        directory.resolve(CertificateAuthority.RENEWAL_DIRECTORY, Credentials.AUTHORITY_FILE);
-    return Files.exists(file)
-        ? List.of(credentials.authorityCertificate(), Pem.readCertificate(file))
-        : List.of(credentials.authorityCertificate());
   }
 
   private static void checkKeyMatchesCertificate(
       Credentials credentials, String algorithm, Path directory) throws IOException {
     try {
-      var signature = Signature.getInstance(algorithm);
-      signature.initSign(credentials.privateKey());
-      byte[] proof = signature.sign();
-      signature.initVerify(credentials.certificate().getPublicKey());
-      if (!signature.verify(proof)) {
+      if (!Credentials.isKeyOf(credentials.certificate(), credentials.privateKey(), algorithm)) {
         throw new IOException(
             Credentials.KEY_FILE
                 + " does not belong to "
@@ -170,9 +177,12 @@ public final class TlsProvider {
     for (String name :
         List.of(Credentials.AUTHORITY_FILE, Credentials.CERTIFICATE_FILE, Credentials.KEY_FILE)) {
       times.add(PrivateFiles.readChangeTime(directory.resolve(name)));
-      Path rsaFile = directory.resolve(CertificateAuthority.RSA_DIRECTORY, name);
-      if (Files.exists(rsaFile)) {
-        times.add(PrivateFiles.readChangeTime(rsaFile));
+      for (String subdirectory :
+          List.of(CertificateAuthority.RSA_DIRECTORY, CertificateAuthority.RENEWAL_DIRECTORY)) {
+        Path file = directory.resolve(subdirectory, name);
+        if (Files.exists(file)) {
+          times.add(PrivateFiles.readChangeTime(file));
+        }
       }
     }
     return times;

@@ -23,7 +23,7 @@ final class HiveMqAdapter {
     Credentials credentials = Credentials.load(Path.of(arguments[1]));
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
-    store.setCertificateEntry("authority", credentials.authorityCertificate());
+    store.setCertificateEntry("authority", credentials.authorityCertificates().getFirst());
     store.setKeyEntry(
         "hub",
         credentials.privateKey(),

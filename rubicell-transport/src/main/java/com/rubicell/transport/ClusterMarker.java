@@ -1,6 +1,6 @@
 package com.rubicell.transport;
 
-import com.rubicell.protocol.Digest;
+import com.rubicell.security.AuthorityNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,7 +9,7 @@ import java.security.cert.X509Certificate;
 import java.util.stream.Stream;
 
 /**
- * An empty file that ties a data directory to the certificate authority of its cluster. Two
+ * An empty file that ties a data directory to the first certificate authority of its cluster. Two
  * clusters may have one id, but never one authority. The authority is in the file's name, so a
  * directory that was copied over another cluster's keeps the markers of both. A replica's journal
  * directory has a marker of its own, because it can be mounted or put back separately.
@@ -24,9 +24,7 @@ public final class ClusterMarker {
   private final String fileName;
 
   public ClusterMarker(Path dataDirectory, X509Certificate authorityCertificate) {
-    this(
-        dataDirectory,
-        NAME_PREFIX + Digest.compute(authorityCertificate.getPublicKey().getEncoded()));
+    this(dataDirectory, NAME_PREFIX + AuthorityNames.getClusterFingerprint(authorityCertificate));
   }
 
   private ClusterMarker(Path dataDirectory, String fileName) {

@@ -75,6 +75,11 @@ final class LinkAuthenticator {
     }
   }
 
+  /** Returns whether the authority of {@code certificate} is about to be retired. */
+  boolean isOutgoing(CertificateSummary certificate) {
+    return revocations.isOutgoing(certificate);
+  }
+
   /** Throws {@link FormatException} if {@code certificate} is revoked or has expired. */
   void checkValidity(CertificateSummary certificate) {
     Optional<String> refusal = revocations.findRefusal(certificate, System.currentTimeMillis());

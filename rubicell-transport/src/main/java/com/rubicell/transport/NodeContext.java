@@ -9,6 +9,7 @@ import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.Release;
+import com.rubicell.security.AuthorityNames;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Pem;
 import com.rubicell.security.PrivateFiles;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -124,6 +126,11 @@ public final class NodeContext implements AutoCloseable {
     Files.createDirectories(getDataDirectory());
     X509Certificate authorityCertificate =
         Pem.readCertificate(nodeDirectory.resolve(Credentials.AUTHORITY_FILE));
+    tlsProvider.ifPresent(
+        tls -> {
+          revocations.setAuthorities(tls.getAuthorities());
+          tls.addRenewalListener(_ -> revocations.setAuthorities(tls.getAuthorities()));
+        });
     revocationFile =
         new RevocationFile(nodeDirectory, authorityCertificate, revocations, fileExecutor);
     clusterMarker = new ClusterMarker(getDataDirectory(), authorityCertificate);
@@ -320,8 +327,22 @@ public final class NodeContext implements AutoCloseable {
     details.put("commit", Release.COMMIT);
     details.put("format", FormatVersion.LATEST);
     details.put("node_thread", environment.getTaskMonitor().describeLoad());
+    tlsProvider.ifPresent(
+        tls -> {
+          details.put("authorities", new TreeSet<>(tls.getAuthorities().names()));
+          details.put(
+              "certificate_issuer",
+              AuthorityNames.getIssuerName(tls.getCredentials().certificate()));
+          details.put(
+              "outgoing_certificates", revocations.listOutgoingHolders(System.currentTimeMillis()));
+        });
     details.putAll(linkDetailsSource.get());
     return new NodeStatus(status.ready(), details);
+  }
+
+  /** Runs {@code task} every second on a background thread. It must not throw. */
+  public void addReloadTask(Runnable task) {
+    var _ = backgroundExecutor.scheduleWithFixedDelay(task, 1, 1, TimeUnit.SECONDS);
   }
 
   /**

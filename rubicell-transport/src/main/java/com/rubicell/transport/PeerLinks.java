@@ -42,10 +42,12 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,12 @@ final class PeerLinks {
   private static final long PEER_CHECK_INTERVAL_MILLIS = 250;
 
   private static final int CHECKS_PER_HEARTBEAT = 8;
+
+  /** How often a link that uses an outgoing authority's certificate opens its replacement. */
+  private static final int CHECKS_PER_REPLACEMENT = 20;
+
+  /** The time in which the frames on a replaced link arrive. */
+  private static final long REPLACED_LINK_LINGER_MILLIS = 2000;
 
   /**
    * Five heartbeat intervals. TCP notices a dead path sooner, but not a proxy that acknowledges
@@ -222,16 +230,21 @@ final class PeerLinks {
                 NettyTransport.createInitializer(
                     channel -> {
                       tlsProvider.ifPresent(
-                          tls ->
-                              channel
-                                  .pipeline()
-                                  .addLast(
-                                      tls.getClientContext()
-                                          .newHandler(
-                                              channel.alloc(),
-                                              address.getHostString(),
-                                              address.getPort(),
-                                              handshakeExecutor)));
+                          tls -> {
+                            // Read first: the context can then only be newer than this.
+                            link.localCertificate =
+                                CertificateSummary.fromCertificate(
+                                    tls.getCredentials().certificate());
+                            channel
+                                .pipeline()
+                                .addLast(
+                                    tls.getClientContext()
+                                        .newHandler(
+                                            channel.alloc(),
+                                            address.getHostString(),
+                                            address.getPort(),
+                                            handshakeExecutor));
+                          });
                       link.attachChannel(channel);
                     }));
     int attemptIndex = connectCounts.merge(key, 1, Integer::sum) - 1;
@@ -277,12 +290,19 @@ final class PeerLinks {
     private @Nullable Channel readyChannel;
     private @Nullable CertificateSummary peerCertificate;
     private @Nullable LinkHello peerHello;
+    private @Nullable CertificateSummary localCertificate;
+    private @Nullable Link replacedLink;
+    private final boolean isOutbound;
+    private boolean isReplaced;
     private boolean isClosed;
     private int formatVersion;
     private int checkCount;
 
     Link(@Nullable LinkKey key) {
       this.key = key;
+      isOutbound = key != null;
+      // Spreads the replacements of a node's links over their interval.
+      checkCount = ThreadLocalRandom.current().nextInt(CHECKS_PER_REPLACEMENT);
     }
 
     void attachChannel(Channel channel) {
@@ -392,6 +412,25 @@ final class PeerLinks {
       } catch (FormatException e) {
         channel.pipeline().fireExceptionCaught(e);
       }
+      if (checkCount % CHECKS_PER_REPLACEMENT == 0 && needsReplacement()) {
+        connectLink(Objects.requireNonNull(key)).replacedLink = this;
+      }
+    }
+
+    /**
+     * The retirement of an authority would close this link, and the pause until the next one can
+     * exceed the election timeout. So once this node has its new certificate, it opens the next
+     * link first.
+     */
+    private boolean needsReplacement() {
+      return isOutbound
+          && !isClosed
+          && !isReplaced
+          && Stream.of(localCertificate, peerCertificate)
+              .anyMatch(certificate -> certificate != null && authenticator.isOutgoing(certificate))
+          && !authenticator.isOutgoing(
+              CertificateSummary.fromCertificate(
+                  tlsProvider.orElseThrow().getCredentials().certificate()));
     }
 
     void discardLink() {
@@ -451,6 +490,14 @@ final class PeerLinks {
       readyChannel = channel;
       reconnectDelaysMillis.keySet().removeIf(delayedKey -> delayedKey.peer().equals(peer));
       openLinks.add(this);
+      if (replacedLink != null) {
+        sendingLinks.put(key, this);
+        replacedLink.isReplaced = true;
+        Channel replacedChannel = Objects.requireNonNull(replacedLink.readyChannel);
+        eventLoop.schedule(
+            () -> replacedChannel.close(), REPLACED_LINK_LINGER_MILLIS, TimeUnit.MILLISECONDS);
+        replacedLink = null;
+      }
       while (!waitingMessages.isEmpty()) {
         send(waitingMessages.remove());
       }

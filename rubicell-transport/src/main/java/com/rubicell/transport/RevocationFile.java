@@ -1,6 +1,6 @@
 package com.rubicell.transport;
 
-import com.rubicell.protocol.Digest;
+import com.rubicell.security.AuthorityNames;
 import com.rubicell.security.PrivateFiles;
 import com.rubicell.security.Revocations;
 import java.io.IOException;
@@ -41,7 +41,7 @@ final class RevocationFile {
       Executor writeExecutor) {
     this.revocations = revocations;
     file = nodeDirectory.resolve(FILE_NAME);
-    headerLine = "authority " + Digest.compute(authorityCertificate.getPublicKey().getEncoded());
+    headerLine = "authority " + AuthorityNames.getClusterFingerprint(authorityCertificate);
     if (Files.exists(file)) {
       readFile();
     }

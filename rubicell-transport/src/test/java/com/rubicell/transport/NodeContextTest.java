@@ -533,7 +533,8 @@ class NodeContextTest {
     KeyStore trustStore = KeyStore.getInstance("JKS");
     trustStore.load(null, null);
     trustStore.setCertificateEntry(
-        "authority", issueCredentials(AccessRole.VIEWER, "caller").authorityCertificate());
+        "authority",
+        issueCredentials(AccessRole.VIEWER, "caller").authorityCertificates().getFirst());
     var trustManagers = TrustManagerFactory.getInstance("PKIX");
     trustManagers.init(trustStore);
     SSLContext anonymousContext = SSLContext.getInstance("TLSv1.3");

@@ -9,7 +9,6 @@ import com.rubicell.api.ApiRequest;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.CallerLimits;
 import com.rubicell.api.DispatchAccess;
-import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.request.CallerCertificate;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchEvent;
@@ -26,7 +25,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -93,10 +91,7 @@ public final class InstructionRoutes {
                 Optional.empty(),
                 reply -> callback.accept(reply.orElseThrow())),
         access,
-        new OutcomeFormatter(
-            node.getSettings().clusterId(),
-            SigningKey.parsePem(
-                Files.readString(node.getNodeDirectory().resolve(SigningKey.FILE_NAME)))),
+        OutcomeFormatter.createForNode(node),
         new RefusalRecorder(node.getEnvironment(), client)::recordRefusal,
         node.getMeterRegistry(),
         new FeedPositions(node.getSettings().epoch(), node.getConfiguration().getFeedEpoch()));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ApiException;
+import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
@@ -15,19 +16,49 @@ import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.security.Identity;
+import com.rubicell.transport.NodeContext;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes outcomes and feed events as JSON. */
 public final class OutcomeFormatter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutcomeFormatter.class);
+
   private final String clusterId;
-  private final SigningKey signingKey;
+  private volatile SigningKey signingKey;
 
   public OutcomeFormatter(String clusterId, SigningKey signingKey) {
     this.clusterId = clusterId;
     this.signingKey = signingKey;
+  }
+
+  /** Returns a formatter that signs with the node's key file, which may be replaced. */
+  static OutcomeFormatter createForNode(NodeContext node) throws IOException {
+    Path keyFile = node.getNodeDirectory().resolve(SigningKey.FILE_NAME);
+    var formatter =
+        new OutcomeFormatter(
+            node.getSettings().clusterId(), SigningKey.parsePem(Files.readString(keyFile)));
+    node.addReloadTask(() -> formatter.reloadKey(keyFile));
+    return formatter;
+  }
+
+  private void reloadKey(Path keyFile) {
+    try {
+      String pem = Files.readString(keyFile);
+      if (!pem.equals(signingKey.toPem())) {
+        signingKey = SigningKey.parsePem(pem);
+      }
+    } catch (IOException | AttestationException e) {
+      LOGGER.error(
+          "keeping the previous receipt key, because {} is unusable: {}", keyFile, e.toString());
+    }
   }
 
   /** Returns the answer to a submission. Its {@code status} member is the HTTP status. */

@@ -1,12 +1,13 @@
 package com.rubicell.loadtest.fleet;
 
+import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
@@ -25,16 +26,13 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
   private final X509ExtendedTrustManager delegate;
   private final Set<Server> validatedServers = ConcurrentHashMap.newKeySet();
 
-  CachingTrustManager(X509Certificate authorityCertificate) throws IOException {
+  CachingTrustManager(List<X509Certificate> authorities) throws IOException {
     try {
-      KeyStore keyStore = KeyStore.getInstance("JKS");
-      keyStore.load(null, null);
-      keyStore.setCertificateEntry("authority", authorityCertificate);
       var factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(keyStore);
+      factory.init(Credentials.createTrustStore(authorities));
       delegate = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException e) {
-      throw new IOException("cannot trust " + authorityCertificate.getSubjectX500Principal(), e);
+      throw new IOException("cannot trust " + authorities.getFirst().getSubjectX500Principal(), e);
     }
   }
 

@@ -52,7 +52,7 @@ public final class FleetCredentials {
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.OPENSSL)
             .keyManager(new EngineKeyManager())
-            .trustManager(new CachingTrustManager(authority.getCertificate()))
+            .trustManager(new CachingTrustManager(authority.getCertificates()))
             .option(OpenSslContextOption.USE_TASKS, false)
             .endpointIdentificationAlgorithm("HTTPS")
             .build();

@@ -9,6 +9,7 @@ import com.rubicell.model.csv.CsvWriter;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RevocationList;
 import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
@@ -19,6 +20,7 @@ import java.math.BigInteger;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,9 @@ import java.util.stream.Stream;
 /** The record of issued certificates: one CSV file for each command, beside the authority's key. */
 public record CertificateInventory(ClusterDirectory cluster) {
   private static final List<String> COLUMNS = List.of(CertificateSummary.CSV_HEADER.split(",", -1));
+
+  /** The files of earlier releases lack the issuer, which was the cluster's first authority. */
+  private static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, COLUMNS.size() - 1);
 
   public static String formatCsv(List<CertificateSummary> certificates) {
     var text = new StringBuilder();
@@ -46,6 +51,29 @@ public record CertificateInventory(ClusterDirectory cluster) {
   }
 
   /**
+   * Replaces the files of {@code previous} in {@code directory}. The key is new too, because
+   * renewing the old one would undo a revocation.
+   */
+  public X509Certificate renewCredentials(
+      CertificateAuthority authority, CertificateSummary previous, Path directory)
+      throws IOException {
+    List<String> hosts = listHosts(previous.identity());
+    Credentials renewed = authority.issueCredentials(previous.identity(), hosts);
+    // The only record of a certificate of cluster init is the file that is replaced here.
+    addCertificates(List.of(CertificateSummary.fromCertificate(renewed.certificate()), previous));
+    renewed.save(directory);
+    authority.writeRsaCredentials(previous.identity(), hosts, directory);
+    return renewed.certificate();
+  }
+
+  /** Returns the host names that a certificate of {@code identity} covers. */
+  public List<String> listHosts(Identity identity) {
+    return identity.role() == AccessRole.NODE
+        ? ClusterInitializer.listCertificateHosts(cluster, NodeId.parse(identity.name()))
+        : List.of();
+  }
+
+  /**
    * Returns the recorded certificates, and those in the cluster directory, of which earlier
    * releases made no record.
    */
@@ -54,7 +82,7 @@ public record CertificateInventory(ClusterDirectory cluster) {
     if (Files.isDirectory(getDirectory())) {
       try (var files = Files.newDirectoryStream(getDirectory(), "*.csv")) {
         for (Path file : files) {
-          certificates.addAll(CsvReader.read(file, COLUMNS, CertificateInventory::parseRow));
+          certificates.addAll(CsvReader.read(file, REQUIRED_COLUMNS, this::parseRow));
         }
       }
     }
@@ -82,9 +110,7 @@ public record CertificateInventory(ClusterDirectory cluster) {
         new ApiClient(List.of(cluster.getRenewalEndpoint(node)), Optional.of(credentials))) {
       byte[] csv = client.get(RenewalServer.RECORDS_PATH).requireSuccess().body();
       boolean hasRows = csv.length > CertificateSummary.CSV_HEADER.length() + 1;
-      return hasRows
-          ? CsvReader.parse(node.toString(), csv, COLUMNS, CertificateInventory::parseRow)
-          : List.of();
+      return hasRows ? CsvReader.parse(node.toString(), csv, COLUMNS, this::parseRow) : List.of();
     }
   }
 
@@ -116,12 +142,16 @@ public record CertificateInventory(ClusterDirectory cluster) {
     return false;
   }
 
-  private static CertificateSummary parseRow(CsvRow row) {
+  private CertificateSummary parseRow(CsvRow row) {
     return new CertificateSummary(
         Identity.parse(row.getText("identity")),
         new BigInteger(row.getText("serial_number"), 16),
         row.getInstant("issued_at").getEpochSecond(),
-        row.getInstant("expires_at").getEpochSecond());
+        row.getInstant("expires_at").getEpochSecond(),
+        List.of(),
+        row.hasColumn("issuer")
+            ? row.getText("issuer")
+            : cluster.configuration().getSettings().clusterId());
   }
 
   private Path getDirectory() {

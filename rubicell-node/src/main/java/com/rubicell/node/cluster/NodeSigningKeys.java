@@ -11,18 +11,21 @@ import com.rubicell.settler.signing.KeyDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
-/** Provides the signing keys of a settler's or api node's new directory. */
-final class NodeSigningKeys {
+/** Provides the signing keys of settlers and api nodes. */
+public final class NodeSigningKeys {
+  private static final String NEXT_KEY_FILE = "signing-key-next.pem";
+
   private final ClusterDirectory cluster;
   private final List<TrustedKey> trustedKeys = new ArrayList<>();
 
-  NodeSigningKeys(ClusterDirectory cluster) throws IOException {
+  public NodeSigningKeys(ClusterDirectory cluster) throws IOException {
     this.cluster = cluster;
     if (Files.exists(cluster.getTrustFile())) {
       trustedKeys.addAll(TrustFile.parse(Files.readString(cluster.getTrustFile())).keys());
@@ -61,8 +64,30 @@ final class NodeSigningKeys {
                 + " or run 'rubicell statement rotate-key', and repeat the update");
       }
     }
+    addKey(node, SigningKey.FILE_NAME);
+  }
+
+  /** Adds a key to the trust file, with which the api node does not sign yet. */
+  public void addReceiptKey(NodeId node) throws IOException {
+    addKey(node, NEXT_KEY_FILE);
+  }
+
+  public void activateReceiptKey(NodeId node) throws IOException {
+    Path nextFile = cluster.getNodeDirectory(node).resolve(NEXT_KEY_FILE);
+    SigningKey key =
+        KeyDirectory.readSigningKeys(cluster.getNodeDirectory(node)).get(NEXT_KEY_FILE);
+    if (key == null
+        || !trustedKeys.contains(TrustedKey.createUnbounded(node, key.getVerificationKey()))) {
+      throw new IllegalArgumentException(
+          node + " has no new key in the trust file; run the command without --activate first");
+    }
+    Files.move(
+        nextFile, nextFile.resolveSibling(SigningKey.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void addKey(NodeId node, String fileName) throws IOException {
     SigningKey key = SigningKey.generate(new SecureRandom());
-    PrivateFiles.write(outputDirectory.resolve(SigningKey.FILE_NAME), key.toPem());
+    PrivateFiles.write(cluster.getNodeDirectory(node).resolve(fileName), key.toPem());
     trustedKeys.add(TrustedKey.createUnbounded(node, key.getVerificationKey()));
     ClusterSettings settings = cluster.configuration().getSettings();
     cluster.writeTrustFile(

@@ -1,7 +1,7 @@
 package com.rubicell.settler.archive;
 
 import com.rubicell.model.statement.StatementJson;
-import com.rubicell.protocol.Digest;
+import com.rubicell.security.AuthorityNames;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Pem;
 import java.io.IOException;
@@ -20,12 +20,12 @@ import java.util.stream.Stream;
 public record ArchiveMarker(Owner owner, List<EpochLayout> layouts) {
   public static final String PATH = "archive.json";
 
-  /** Two clusters may have one id, but never one certificate authority. */
+  /** Two clusters may have one id, but never one first certificate authority. */
   public record Owner(String clusterId, String authoritySha256) {
     /** {@code credentialsDirectory} is the directory of any node or client of the cluster. */
     public static Owner readOwner(String clusterId, Path credentialsDirectory) throws IOException {
       var authority = Pem.readCertificate(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE));
-      return new Owner(clusterId, Digest.compute(authority.getPublicKey().getEncoded()).toHex());
+      return new Owner(clusterId, AuthorityNames.getClusterFingerprint(authority));
     }
 
     @Override

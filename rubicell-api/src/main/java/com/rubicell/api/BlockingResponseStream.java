@@ -1,9 +1,11 @@
 package com.rubicell.api;
 
+import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -20,6 +22,9 @@ import java.util.function.Supplier;
  */
 public final class BlockingResponseStream extends OutputStream {
   private static final long WRITE_TIMEOUT_SECONDS = 60;
+
+  /** Limits how long one write occupies the HTTP thread, which also answers instructions. */
+  private static final int MAX_WRITE_BYTES = 256 << 10;
 
   private final HttpServerResponse response;
   private final Context context;
@@ -58,8 +63,14 @@ public final class BlockingResponseStream extends OutputStream {
     if (isHead) {
       throw new IOException("the response to HEAD has no body");
     }
-    Buffer buffer = Buffer.buffer(length).appendBytes(bytes, offset, length);
-    awaitOperation(() -> response.write(buffer));
+    for (int start = offset; start < offset + length; start += MAX_WRITE_BYTES) {
+      // The array is not copied, since the write has ended when this method returns.
+      Buffer buffer =
+          BufferInternal.buffer(
+              Unpooled.wrappedBuffer(
+                  bytes, start, Math.min(MAX_WRITE_BYTES, offset + length - start)));
+      awaitOperation(() -> response.write(buffer));
+    }
   }
 
   public void endResponse() throws IOException {

@@ -68,7 +68,9 @@ final class CorrectionScheduler {
     var visitedPeriods = new HashSet<Long>();
     for (ManifestId id : pendingIds) {
       Failure failure = failures.get(id);
+      // Its seal's revisions 0 come first, since both would use every replay thread's core.
       if (visitedPeriods.add(id.period())
+          && id.sealNumber() <= catalog.getLastCompleteSeal()
           && !publications.containsKey(id)
           && publications.size() < MAX_UNFINISHED_COUNT
           && (failure == null
@@ -99,7 +101,7 @@ final class CorrectionScheduler {
   private void completePublishedCorrections() {
     for (ManifestId id : List.copyOf(publications.keySet())) {
       CompletableFuture<?> publication = Objects.requireNonNull(publications.get(id));
-      if (publication.isDone() && id.sealNumber() <= catalog.getLastCompleteSeal()) {
+      if (publication.isDone()) {
         publications.remove(id);
         try {
           publication.join();

@@ -221,7 +221,8 @@ final class ReplaySession implements AutoCloseable {
     List<Long> cutIndexes = range.get().seal().cuts().stream().map(Cut::index).toList();
     List<StoredFile> files =
         revisions.describeFiles(
-            Stream.concat(range.get().paths().stream(), prepared.files().stream()).parallel());
+            Stream.concat(range.get().paths().stream(), prepared.files().stream()),
+            range.get().digestByPath());
     seal.publications()
         .add(
             publisher.publishSeal(

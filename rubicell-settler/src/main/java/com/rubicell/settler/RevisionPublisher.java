@@ -2,6 +2,7 @@ package com.rubicell.settler;
 
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.verifier.replay.SettledStatement;
@@ -11,8 +12,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes and publishes revisions. Used by the one thread that owns {@code settlement}. */
 record RevisionPublisher(
@@ -39,17 +42,21 @@ record RevisionPublisher(
             statement.readings().expected(),
             List.of());
     return publisher
-        .publishStatement(claim, describeFiles(settled.files().stream()), summary)
+        .publishStatement(claim, describeFiles(settled.files().stream(), Map.of()), summary)
         .thenCompose(_ -> journalWriter.appendDigest(claim));
   }
 
-  List<StoredFile> describeFiles(Stream<String> paths) {
-    return paths.map(this::describeFile).toList();
+  /** Hashes the files that {@code digestByPath} lacks. */
+  List<StoredFile> describeFiles(Stream<String> paths, Map<String, Digest> digestByPath) {
+    return paths.parallel().map(path -> describeFile(path, digestByPath.get(path))).toList();
   }
 
-  private StoredFile describeFile(String path) {
+  private StoredFile describeFile(String path, @Nullable Digest digest) {
+    Path file = storeDirectory.resolve(path);
     try {
-      return StoredFile.describeStream(path, Files.newInputStream(storeDirectory.resolve(path)));
+      return digest == null
+          ? StoredFile.describeStream(path, Files.newInputStream(file))
+          : new StoredFile(path, Files.size(file), digest.toHex());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -158,7 +158,9 @@ public final class Settler {
             new RevisionPublisher(directory, store.createSettlement(), publisher, journalWriter)
                 ::publishRevision);
     publicationDelays =
-        new PublicationDelays(context.getMeterRegistry().timer("rubicell.settler.publication"));
+        new PublicationDelays(
+            context.getMeterRegistry().timer("rubicell.settler.publication"),
+            environment::getWallClockMillis);
   }
 
   /** Starts a settler that runs until {@code context} is closed. Call it on the node thread. */

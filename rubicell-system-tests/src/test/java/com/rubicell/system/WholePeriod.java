@@ -14,6 +14,7 @@ import com.rubicell.vectors.SyntheticJournals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,8 +30,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * Writes a stress period of the last half hour to the disks of a new cluster's replicas, and starts
- * the cluster. That then seals, publishes, archives and exports the period as it would any other.
+ * Writes a stress period to the disks of a new cluster's replicas, and starts the cluster. That
+ * then seals, publishes, archives and exports the period as it would any other.
  */
 @Command(name = "whole-period", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class WholePeriod implements Callable<Integer> {
@@ -54,16 +55,12 @@ public final class WholePeriod implements Callable<Integer> {
   @Option(names = "--archive", description = "A key of the [archive] table.")
   private Map<String, String> archiveSettings = new TreeMap<>();
 
-  @Option(names = "--settler-option", description = "A JVM option for the settlers.")
-  private List<String> settlerOptions = new ArrayList<>();
-
-  @Option(names = "--seed-only", description = "A later run in this half hour continues.")
+  @Option(names = "--seed-only", description = "A later run on the directory continues.")
   private boolean seedsOnly;
 
   @Option(names = "--hold-s", description = "How long the cluster stays up at the end.")
   private int holdSeconds;
 
-  private final long period = Instant.now().getEpochSecond() / PERIOD_SECONDS - 1;
   private final Map<NodeRole, Duration> cpuTimeByRole = new TreeMap<>();
   private long stepStartNanos = System.nanoTime();
 
@@ -80,19 +77,16 @@ public final class WholePeriod implements Callable<Integer> {
             ? LocalCluster.open(clusterRoot)
             : LocalCluster.create(clusterRoot, createTopology())) {
       ClusterDirectory directory = cluster.getDirectory();
+      long period = cluster.getSettings().settlementStartSecond() / PERIOD_SECONDS;
       if (!isSeeded) {
-        seedReplicas(directory);
+        seedReplicas(directory, period);
       }
       printStep("seeding", cluster);
       if (seedsOnly) {
         return 0;
       }
-      Instant sealTime = scheduleSeal(directory);
+      Instant sealTime = scheduleSeal(directory, period);
       List<NodeId> settlers = cluster.getSettings().getSettlers();
-      for (NodeId settler : settlers) {
-        Path file = directory.getNodeDirectory(settler).resolve("jvm.options");
-        Files.writeString(file, Files.readString(file) + String.join("\n", settlerOptions));
-      }
       for (NodeId node : cluster.getNodes()) {
         if (node.role() != NodeRole.GATEWAY) {
           cluster.startNode(node);
@@ -129,13 +123,15 @@ public final class WholePeriod implements Callable<Integer> {
             });
     document
         .withObjectProperty("cluster")
-        .put("settlement_start", period * PERIOD_SECONDS)
+        .put(
+            "settlement_start",
+            (Instant.now().getEpochSecond() / PERIOD_SECONDS - 1) * PERIOD_SECONDS)
         .put("election_timeout_ms", 1000);
     archiveSettings.forEach((key, value) -> document.withObjectProperty("archive").put(key, value));
     return document;
   }
 
-  private void seedReplicas(ClusterDirectory directory) throws IOException {
+  private void seedReplicas(ClusterDirectory directory, long period) throws IOException {
     List<JournalSeeder> seeders =
         IntStream.rangeClosed(0, shardCount)
             .mapToObj(journal -> new JournalSeeder(directory, journal))
@@ -156,12 +152,15 @@ public final class WholePeriod implements Callable<Integer> {
     }
   }
 
-  /** Sets the grace time so that the seal follows in {@code --lead-s}. */
-  private Instant scheduleSeal(ClusterDirectory directory) throws IOException {
-    long endSecond = (period + 1) * PERIOD_SECONDS;
-    long graceSeconds = Instant.now().getEpochSecond() + leadSeconds - endSecond;
-    if (graceSeconds > PERIOD_SECONDS) {
-      throw new IOException("the next period ends before the seal; start early in a half hour");
+  /** Sets the nodes' clocks to the period's end, and the grace time to {@code --lead-s}. */
+  private Instant scheduleSeal(ClusterDirectory directory, long period) throws IOException {
+    Instant now = Instant.now();
+    long offsetMillis = (period + 1) * PERIOD_SECONDS * 1000 - now.toEpochMilli();
+    for (NodeId node : directory.getTopology().getNodes()) {
+      Files.writeString(
+          directory.getNodeDirectory(node).resolve("jvm.options"),
+          "-Drubicell.initialClockOffsetMillis=" + offsetMillis + "\n",
+          StandardOpenOption.APPEND);
     }
     Path file =
         directory
@@ -170,8 +169,8 @@ public final class WholePeriod implements Callable<Integer> {
     Files.writeString(
         file,
         Files.readString(file)
-            .replaceAll("close_grace_s = \\d+", "close_grace_s = " + graceSeconds));
-    return Instant.ofEpochSecond(endSecond + graceSeconds);
+            .replaceAll("close_grace_s = \\d+", "close_grace_s = " + leadSeconds));
+    return now.plusSeconds(leadSeconds);
   }
 
   private static JsonNode waitForSeal(LocalCluster cluster, NodeId settler, String field)

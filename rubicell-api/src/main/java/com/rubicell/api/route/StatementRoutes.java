@@ -288,10 +288,7 @@ public final class StatementRoutes {
     long length = input.getRemainingBytes();
     output.startResponse(
         contentType, response -> response.putHeader("content-length", Long.toString(length)));
-    byte[] buffer = new byte[(int) Math.min(WRITE_BYTES, length)];
-    while (input.getRemainingBytes() > 0) {
-      output.write(buffer, 0, input.readNBytes(buffer, 0, buffer.length));
-    }
+    input.transferTo(output);
     output.endResponse();
   }
 

@@ -95,6 +95,11 @@ public class ApiClient implements AutoCloseable {
     return send("GET", path, "", new byte[0]);
   }
 
+  /** One connection decrypts on one thread, so a large download uses several. */
+  public ApiResponse get(String path, int connectionIndex) throws IOException {
+    return connectionIndex == 0 ? get(path) : send("GET", path, "", new byte[0], connectionIndex);
+  }
+
   /** Returns the body of a successful GET. */
   public JsonNode getJson(String path) throws IOException {
     return get(path).requireSuccess().parseJson();
@@ -124,6 +129,12 @@ public class ApiClient implements AutoCloseable {
    */
   public ApiResponse send(String method, String path, String contentType, byte[] body)
       throws IOException {
+    return send(method, path, contentType, body, /* connectionIndex= */ 0);
+  }
+
+  private ApiResponse send(
+      String method, String path, String contentType, byte[] body, int connectionIndex)
+      throws IOException {
     List<String> failures = new ArrayList<>();
     ApiResponse response = null;
     boolean hasBodyTimeout = false;
@@ -133,7 +144,7 @@ public class ApiClient implements AutoCloseable {
       int index = (firstIndex + i) % endpoints.size();
       for (Target target : listTargets(endpoints.get(index))) {
         try {
-          response = sendToNode(target.resolve(path), request);
+          response = sendToNode(target.resolve(path).selectConnection(connectionIndex), request);
           if (response.status() != 503) {
             preferredIndex = index;
             preferredTarget = target;

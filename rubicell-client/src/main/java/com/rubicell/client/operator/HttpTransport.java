@@ -2,7 +2,6 @@ package com.rubicell.client.operator;
 
 import com.rubicell.security.Credentials;
 import com.rubicell.transport.ApiHeaders;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -11,6 +10,8 @@ import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,8 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SNIHostName;
@@ -30,12 +33,31 @@ import javax.net.ssl.SSLParameters;
  * keeps an HTTP/2 connection that no longer answers. Thread-safe.
  */
 final class HttpTransport {
-  /** One address of an api node. {@code serverName} is its host name if {@code uri} lacks it. */
-  record Target(URI uri, Optional<String> serverName) {
+  /**
+   * One address of an api node.
+   *
+   * @param serverName its host name, if {@code uri} lacks it
+   * @param connectionIndex selects one of several connections, each with its own thread
+   */
+  record Target(URI uri, Optional<String> serverName, int connectionIndex) {
+    Target(URI uri, Optional<String> serverName) {
+      this(uri, serverName, 0);
+    }
+
     Target resolve(String path) {
-      return new Target(uri.resolve(path), serverName);
+      return new Target(uri.resolve(path), serverName, connectionIndex);
+    }
+
+    Target selectConnection(int index) {
+      return new Target(uri, serverName, index);
+    }
+
+    private ClientKey getClientKey() {
+      return new ClientKey(serverName, connectionIndex);
     }
   }
+
+  private record ClientKey(Optional<String> serverName, int connectionIndex) {}
 
   record Request(String method, Map<String, String> headers, byte[] body, Duration timeout) {}
 
@@ -51,9 +73,44 @@ final class HttpTransport {
     }
   }
 
+  /** Collects a body with one copy, and calls {@code listener} for each part of it. */
+  private record ObservedBody(BodySubscriber<byte[]> delegate, Runnable listener)
+      implements BodySubscriber<byte[]> {
+    ObservedBody(Runnable listener) {
+      this(HttpResponse.BodySubscribers.ofByteArray(), listener);
+    }
+
+    @Override
+    public CompletionStage<byte[]> getBody() {
+      return delegate.getBody();
+    }
+
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      delegate.onSubscribe(subscription);
+    }
+
+    @Override
+    public void onNext(List<ByteBuffer> buffers) {
+      listener.run();
+      delegate.onNext(buffers);
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+      delegate.onError(cause);
+    }
+
+    @Override
+    public void onComplete() {
+      listener.run();
+      delegate.onComplete();
+    }
+  }
+
   private final Optional<Credentials> credentials;
   private final EpochTracker epochs;
-  private final Map<Optional<String>, HttpClient> clientsByServerName = new HashMap<>();
+  private final Map<ClientKey, HttpClient> clients = new HashMap<>();
   private final Map<String, Long> lastReceiveNanosByAuthority = new ConcurrentHashMap<>();
   private boolean isClosed;
 
@@ -117,7 +174,7 @@ final class HttpTransport {
 
   synchronized void close() {
     isClosed = true;
-    clientsByServerName.values().forEach(HttpClient::shutdownNow);
+    clients.values().forEach(HttpClient::shutdownNow);
   }
 
   /** On a slow link, the answer to a probe waits behind the bodies of other answers. */
@@ -137,19 +194,16 @@ final class HttpTransport {
                     ? HttpRequest.BodyPublishers.noBody()
                     : HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
-    var body = new ByteArrayOutputStream();
     return client
         .sendAsync(
             builder.build(),
-            HttpResponse.BodyHandlers.ofByteArrayConsumer(
-                chunk -> {
-                  lastReceiveNanosByAuthority.put(uri.getAuthority(), System.nanoTime());
-                  chunk.ifPresent(body::writeBytes);
-                }))
+            _ ->
+                new ObservedBody(
+                    () -> lastReceiveNanosByAuthority.put(uri.getAuthority(), System.nanoTime())))
         .thenApply(
             response ->
                 epochs.checkEpoch(
-                    new ApiResponse(response.statusCode(), body.toByteArray()),
+                    new ApiResponse(response.statusCode(), response.body()),
                     response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
         // The request's own timeout ends when the response headers arrive.
         .orTimeout(2 * request.timeout().toMillis(), TimeUnit.MILLISECONDS);
@@ -157,7 +211,7 @@ final class HttpTransport {
 
   private synchronized HttpClient getClient(Target target) {
     HttpClient client =
-        clientsByServerName.computeIfAbsent(target.serverName(), this::createClient);
+        clients.computeIfAbsent(target.getClientKey(), key -> createClient(key.serverName()));
     if (isClosed) {
       client.shutdownNow();
     }
@@ -166,7 +220,7 @@ final class HttpTransport {
 
   /** The JDK's client cannot close one connection. Its other requests may still finish. */
   private synchronized void discardClient(Target target, HttpClient client) {
-    clientsByServerName.remove(target.serverName(), client);
+    clients.remove(target.getClientKey(), client);
     client.shutdown();
   }
 

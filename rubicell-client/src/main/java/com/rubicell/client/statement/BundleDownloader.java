@@ -7,7 +7,6 @@ import com.rubicell.protocol.Digest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.net.http.HttpTimeoutException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,7 +34,6 @@ import java.util.stream.Stream;
  */
 final class BundleDownloader {
   static final int REQUEST_BYTES = 4 << 20;
-  private static final int MIN_REQUEST_BYTES = 64 << 10;
   private static final int PARALLEL_FILE_COUNT = 4;
 
   /** A verifier reads the files of these names in every seal's directory. */
@@ -47,7 +47,7 @@ final class BundleDownloader {
 
   private final RangeReader rangeReader;
   private final Map<String, Path> downloadedFileByDigest = new ConcurrentHashMap<>();
-  private volatile int requestBytes = REQUEST_BYTES;
+  private final AtomicInteger requestBytes = new AtomicInteger(REQUEST_BYTES);
 
   BundleDownloader(RangeReader rangeReader) {
     this.rangeReader = rangeReader;
@@ -65,7 +65,11 @@ final class BundleDownloader {
     Files.createDirectories(outputDirectory);
     try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_FILE_COUNT)) {
       var downloads = new ExecutorCompletionService<FileReference>(executor);
-      for (FileReference file : listing.files()) {
+      // The largest file would otherwise finish alone.
+      for (FileReference file :
+          listing.files().stream()
+              .sorted(Comparator.comparingLong(FileReference::sizeBytes).reversed())
+              .toList()) {
         var _ =
             downloads.submit(
                 () -> {
@@ -161,33 +165,13 @@ final class BundleDownloader {
       hasher = hashFile(partialFile);
       long offset = Files.size(partialFile);
       progressListener.accept(offset);
-      while (offset < file.sizeBytes()) {
-        int length = (int) Math.min(requestBytes, file.sizeBytes() - offset);
-        byte[] bytes;
-        try {
-          bytes = rangeReader.readRange(file.source(), offset, length);
-        } catch (HttpTimeoutException e) {
-          if (length <= MIN_REQUEST_BYTES) {
-            throw e;
-          }
-          requestBytes = Math.max(MIN_REQUEST_BYTES, length / 8);
-          continue;
+      try (var ranges = new RangeFetcher(rangeReader, file, offset, requestBytes)) {
+        while (ranges.hasNextRange()) {
+          byte[] bytes = ranges.takeRange();
+          output.write(bytes);
+          hasher.update(bytes);
+          progressListener.accept(bytes.length);
         }
-        if (bytes.length != length) {
-          throw new IOException(
-              "expected "
-                  + length
-                  + " bytes of "
-                  + file.path()
-                  + " at offset "
-                  + offset
-                  + ", but received "
-                  + bytes.length);
-        }
-        output.write(bytes);
-        hasher.update(bytes);
-        offset += length;
-        progressListener.accept(length);
       }
     }
     boolean isValid = Digest.fromBytes(hasher.digest()).toHex().equals(file.sha256());

@@ -25,6 +25,7 @@ import java.util.function.LongConsumer;
 
 /** Lists published statements and downloads their bundles. */
 public final class StatementClient {
+  private static final int DOWNLOAD_CONNECTION_COUNT = 3;
   private static final int MAX_RETRIES = 20;
   private static final long RETRY_DELAY_NANOS = 250_000_000;
   private static final long CORRECTION_TIMEOUT_NANOS = 60_000_000_000L;
@@ -37,16 +38,7 @@ public final class StatementClient {
 
   public StatementClient(ApiClient apiClient) {
     this.apiClient = apiClient;
-    this.downloader =
-        new BundleDownloader(
-            (source, offset, length) ->
-                getBody(
-                    "/v1/statement-files?source="
-                        + source
-                        + "&offset="
-                        + offset
-                        + "&length="
-                        + length));
+    this.downloader = new BundleDownloader(this::readRange);
   }
 
   public List<StatementSummary> listStatements() throws IOException {
@@ -251,23 +243,31 @@ public final class StatementClient {
                 SignedCheckpoint.parse(new String(bytes, StandardCharsets.UTF_8)).checkpoint());
   }
 
+  private byte[] readRange(String source, long offset, int length) throws IOException {
+    return sendRequest(
+            "/v1/statement-files?source=" + source + "&offset=" + offset + "&length=" + length,
+            (int) (offset / BundleDownloader.REQUEST_BYTES % DOWNLOAD_CONNECTION_COUNT))
+        .requireSuccess()
+        .body();
+  }
+
   private byte[] getBody(String path) throws IOException {
-    return sendRequest(path).requireSuccess().body();
+    return sendRequest(path, 0).requireSuccess().body();
   }
 
   private Optional<byte[]> findBody(String path) throws IOException {
-    ApiResponse response = sendRequest(path);
+    ApiResponse response = sendRequest(path, 0);
     return response.status() == 404
         ? Optional.empty()
         : Optional.of(response.requireSuccess().body());
   }
 
-  private ApiResponse sendRequest(String path) throws IOException {
-    ApiResponse response = apiClient.get(path);
+  private ApiResponse sendRequest(String path, int connectionIndex) throws IOException {
+    ApiResponse response = apiClient.get(path, connectionIndex);
     // A bundle of many small files can exceed the caller's request rate, which resets each second.
     for (int retryCount = 0; response.status() == 429 && retryCount < MAX_RETRIES; retryCount++) {
       LockSupport.parkNanos(RETRY_DELAY_NANOS);
-      response = apiClient.get(path);
+      response = apiClient.get(path, connectionIndex);
     }
     return response;
   }

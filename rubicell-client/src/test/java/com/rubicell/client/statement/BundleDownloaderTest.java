@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +64,32 @@ class BundleDownloaderTest {
             })
         .downloadBundle(listing, directory, _ -> {});
     assertArrayEquals(content, Files.readAllBytes(directory.resolve(PATH)));
+  }
+
+  @Test
+  void requestsLaterRangesWhileOneIsPending() throws IOException {
+    byte[] largeContent = new byte[4 * REQUEST_BYTES];
+    new Random(2).nextBytes(largeContent);
+    var lastRequest = new CompletableFuture<Long>();
+    new BundleDownloader(
+            (_, offset, length) -> {
+              if (offset == 3L * REQUEST_BYTES) {
+                lastRequest.complete(offset);
+              } else if (offset > 0) {
+                lastRequest.orTimeout(30, TimeUnit.SECONDS).join();
+              }
+              return Arrays.copyOfRange(largeContent, (int) offset, (int) offset + length);
+            })
+        .downloadBundle(
+            new BundleListing(
+                listing.statement(),
+                List.of(),
+                List.of(
+                    new BundleListing.FileReference(
+                        PATH, PATH, largeContent.length, Digest.compute(largeContent).toHex()))),
+            directory,
+            _ -> {});
+    assertArrayEquals(largeContent, Files.readAllBytes(directory.resolve(PATH)));
   }
 
   @Test

@@ -67,7 +67,9 @@ final class BlockChecksums extends OutputStream {
         throw new DamagedFileException(file + " is damaged at offset " + (blocksOffset + position));
       }
     }
-    return Arrays.copyOfRange(
-        blocks, (int) (offset - blocksOffset), (int) (endOffset - blocksOffset));
+    return endOffset - offset == blocks.length
+        ? blocks
+        : Arrays.copyOfRange(
+            blocks, (int) (offset - blocksOffset), (int) (endOffset - blocksOffset));
   }
 }

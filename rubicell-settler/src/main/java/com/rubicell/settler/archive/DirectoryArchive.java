@@ -3,6 +3,7 @@ package com.rubicell.settler.archive;
 import com.rubicell.model.statement.RelativePaths;
 import com.rubicell.transport.PageCache;
 import com.rubicell.verifier.store.SyncingOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,8 @@ import java.util.UUID;
  * @param bypassesCache whether each read comes from the disk, as a check for damage must
  */
 public record DirectoryArchive(Path rootDirectory, boolean bypassesCache) implements Archive {
+  private static final int COPY_BUFFER_BYTES = 256 << 10;
+
   public DirectoryArchive(Path rootDirectory) {
     this(rootDirectory, false);
   }
@@ -74,9 +77,16 @@ public record DirectoryArchive(Path rootDirectory, boolean bypassesCache) implem
       try (FileChannel channel =
           FileChannel.open(
               temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        StoredFile actual = StoredFile.copyStream(path, content, new SyncingOutputStream(channel));
-        if (expected.isPresent() && !expected.get().equals(actual)) {
-          throw new DamagedFileException("expected " + expected.get() + ", but read " + actual);
+        var output = new SyncingOutputStream(channel);
+        if (expected.isEmpty()) {
+          var buffered = new BufferedOutputStream(output, COPY_BUFFER_BYTES);
+          content.transferTo(buffered);
+          buffered.flush();
+        } else {
+          StoredFile actual = StoredFile.copyStream(path, content, output);
+          if (!expected.get().equals(actual)) {
+            throw new DamagedFileException("expected " + expected.get() + ", but read " + actual);
+          }
         }
         channel.force(true);
       }

@@ -2,6 +2,7 @@ package com.rubicell.settler.query;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -73,6 +74,28 @@ public final class RemoteFileStream extends InputStream {
     if (getRemainingBytes() == 0) {
       return length == 0 ? 0 : -1;
     }
+    awaitChunk();
+    int byteCount = Math.clamp(getRemainingBytes(), 0, Math.min(length, chunk.remaining()));
+    chunk.get(destination, destinationOffset, byteCount);
+    offset += byteCount;
+    return byteCount;
+  }
+
+  /** Passes each chunk's own array to {@code output}, without a copy. */
+  @Override
+  public long transferTo(OutputStream output) throws IOException {
+    long totalBytes = getRemainingBytes();
+    while (getRemainingBytes() > 0) {
+      awaitChunk();
+      int byteCount = (int) Math.min(getRemainingBytes(), chunk.remaining());
+      output.write(chunk.array(), chunk.position(), byteCount);
+      chunk.position(chunk.position() + byteCount);
+      offset += byteCount;
+    }
+    return totalBytes;
+  }
+
+  private void awaitChunk() throws IOException {
     if (!chunk.hasRemaining()) {
       long expectedLength = Math.min(SettlerQuery.MAX_CHUNK_BYTES, fileSizeBytes - offset);
       chunk =
@@ -90,10 +113,6 @@ public final class RemoteFileStream extends InputStream {
       pendingChunks.remove();
       requestChunks();
     }
-    int byteCount = Math.clamp(getRemainingBytes(), 0, Math.min(length, chunk.remaining()));
-    chunk.get(destination, destinationOffset, byteCount);
-    offset += byteCount;
-    return byteCount;
   }
 
   private void requestChunks() {

@@ -2,6 +2,7 @@ package com.rubicell.verifier.store;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.Digest;
 import com.rubicell.verifier.bundle.SealFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -24,6 +25,10 @@ final class JournalSpool {
   private final RetainedSpool retained;
   private final SpoolFile headers;
   private final Map<Long, SpoolFile> payloadsByPeriod = new TreeMap<>();
+
+  /** Has all of a period's payloads after the cut, unless it lacks that period. */
+  private final Map<Long, PrefixHasher> hasherByPeriod = new TreeMap<>();
+
   private long cutIndex;
   private long lastIndex;
   private boolean hasWrittenEpoch;
@@ -88,18 +93,32 @@ final class JournalSpool {
     }
     headers.appendBytes(entry.header().encode());
     if (entry.payload().length > 0) {
-      getPayloads(entry.header().period()).appendBytes(entry.payload());
+      appendPayload(entry.header().period(), entry.payload());
     }
     lastIndex++;
     retained.recordDelivery(entry.header());
+  }
+
+  private void appendPayload(long period, byte[] payload) throws IOException {
+    if (getPayloads(period).isEmpty()) {
+      hasherByPeriod.put(period, new PrefixHasher());
+    }
+    getPayloads(period).appendBytes(payload);
+    PrefixHasher hasher = hasherByPeriod.get(period);
+    if (hasher != null) {
+      hasher.write(payload);
+    }
   }
 
   /**
    * Moves the entries up to {@code newCutIndex} into the seal's files, and returns their paths. A
    * restore computes each payload's offset from the headers before it, so the caller must either
    * pass {@code keepsOffsets} or call {@link #compactFiles} next.
+   *
+   * @param digestByPath receives the digests that are known without reading a whole file
    */
-  List<String> moveRange(long newCutIndex, long sealNumber, boolean keepsOffsets)
+  List<String> moveRange(
+      long newCutIndex, long sealNumber, boolean keepsOffsets, Map<String, Digest> digestByPath)
       throws IOException {
     if (newCutIndex == cutIndex) {
       return List.of();
@@ -123,8 +142,20 @@ final class JournalSpool {
     }
     for (Map.Entry<Long, Long> period : byteCountByPeriod.entrySet()) {
       paths.add(SealFiles.getPayloadsPath(sealNumber, journalId, period.getKey()));
-      getPayloads(period.getKey())
-          .movePrefix(period.getValue(), storeDirectory.resolve(paths.getLast()), keepsOffsets);
+      Path file = storeDirectory.resolve(paths.getLast());
+      SpoolFile payloads = getPayloads(period.getKey());
+      payloads.movePrefix(period.getValue(), file, keepsOffsets);
+      PrefixHasher hasher = hasherByPeriod.remove(period.getKey());
+      if (hasher != null) {
+        digestByPath.put(paths.getLast(), hasher.computeDigest(file));
+      }
+      // Hashing the remainder after each seal of a backlog would take quadratic time.
+      if (!keepsOffsets && !payloads.isEmpty()) {
+        hasherByPeriod.put(period.getKey(), new PrefixHasher());
+        try (InputStream remainder = payloads.openStream()) {
+          remainder.transferTo(hasherByPeriod.get(period.getKey()));
+        }
+      }
     }
     cutIndex = newCutIndex;
     return paths;

@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
@@ -23,8 +24,12 @@ import java.util.TreeMap;
  * a {@link RetainedSpool} keeps the earlier copy until then.
  */
 public final class RangeSpool {
-  /** A seal, and the store paths of the files that hold its entries. */
-  public record SealedRange(Seal seal, List<String> paths) {}
+  /**
+   * A seal, and the store paths of the files that hold its entries.
+   *
+   * @param digestByPath the SHA-256 of those files that were hashed as their entries arrived
+   */
+  public record SealedRange(Seal seal, List<String> paths, Map<String, Digest> digestByPath) {}
 
   private record PendingSeal(Seal seal, long entryIndex) {}
 
@@ -131,10 +136,12 @@ public final class RangeSpool {
     Files.createDirectories(sealFile.getParent());
     // Compacting after each seal of a backlog would take quadratic time.
     boolean hasBacklog = !pendingSeals.isEmpty();
+    var digestByPath = new TreeMap<String, Digest>();
     for (Cut cut : next.seal().cuts()) {
       paths.addAll(
           getJournal(cut.journalId())
-              .moveRange(cut.index(), lastSealNumber, /* keepsOffsets= */ hasBacklog));
+              .moveRange(
+                  cut.index(), lastSealNumber, /* keepsOffsets= */ hasBacklog, digestByPath));
     }
     getJournal(JournalIds.DISPATCH).copyEntries(next.entryIndex(), sealFile);
     if (!hasBacklog) {
@@ -142,7 +149,7 @@ public final class RangeSpool {
         journal.compactFiles();
       }
     }
-    return Optional.of(new SealedRange(next.seal(), paths));
+    return Optional.of(new SealedRange(next.seal(), paths, digestByPath));
   }
 
   private JournalSpool getJournal(int journalId) throws IOException {

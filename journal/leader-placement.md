@@ -44,6 +44,11 @@ commits took 300 to 500 ms (1 of 1,350). Gateways now report stale grants, and f
 that way, so every successor looks better. A replica that hands over for this reason is passed over for a minute, which bounds
 a fault that follows the leadership to one round of handovers in that time.
 
+**Another wrong guess: a replica's round trips do not depend on who leads.** Probes wait in the leader's queues, so a leader that lacks CPU time looks slow however short its longest stall is.
+With 2,000,000 batteries on a starved machine, the leadership changed ten times in 25 s, and each successor first had to take all rosters again. A replica now compares its service time as the leader
+with its last one as a follower. If it grows within 2 s, the work is the cause, and it keeps leading for 30 s. With a delay that follows the leadership, `LeaderPlacementTest` had 27 handovers in 25 s, and now has one.
+The cost is that a real fault in those 2 s is answered late, unless it cuts off all api nodes or all gateways.
+
 ## Results at 180,000 batteries
 
 `stress` with seed 1 on the same machine. Each fault starts in a burst. No run here had a refusal or a violation.

@@ -18,8 +18,8 @@ import java.util.function.IntPredicate;
  * Finds a follower that would serve api nodes and gateways clearly better than the leader.
  *
  * <p>Those clients report their round trip to every replica, and each replica its own to a
- * majority. A replica's service time is the sum of the two. It does not depend on who leads, so
- * handovers form no cycle, and a delay that all replicas share causes none. See
+ * majority. A replica's service time is the sum of the two. A delay that all replicas share causes
+ * no handover, and one that comes with the leadership causes only one. See
  * journal/leader-placement.md.
  */
 final class LeaderPlacement {
@@ -49,6 +49,12 @@ final class LeaderPlacement {
    */
   private static final int SETTLEMENT_CUT_MILLIS = 500;
 
+  /** Round trips that grow within this time of a leadership's start are put down to its work. */
+  private static final long ONSET_NANOS = 2_000_000_000;
+
+  /** They then cause no handover for this long, since a successor would have the same work. */
+  private static final long WORK_HOLD_NANOS = 30_000_000_000L;
+
   /** The follower that should lead, and the reason for the log. */
   record Handover(int successor, String reason) {}
 
@@ -63,6 +69,9 @@ final class LeaderPlacement {
   /** The last running time at which no follower was clearly better. */
   private long unchallengedNanos;
 
+  private long leadershipNanos;
+  private long followerServiceMillis;
+  private long workHoldEndNanos;
   private boolean reachesDispatch = true;
   private int penaltyMillis;
   private long penaltyEndNanos;
@@ -80,7 +89,11 @@ final class LeaderPlacement {
   }
 
   void startLeadership() {
-    unchallengedNanos = state.getRunningNanos();
+    leadershipNanos = state.getRunningNanos();
+    unchallengedNanos = leadershipNanos;
+    workHoldEndNanos = leadershipNanos;
+    followerServiceMillis =
+        reportByClient.isEmpty() ? UNREACHABLE_MILLIS : computeServiceMillis(state.self);
   }
 
   void probePeers() {
@@ -166,16 +179,19 @@ final class LeaderPlacement {
     boolean areEntriesLate = entryDelayMillis > timeoutMillis;
     int observedMillis = Math.max(computeObservedMillis(), areEntriesLate ? timeoutMillis : 0);
     // A successor would have the same work, so the time for which this leader is busy is excused.
-    long ownMillis =
-        Math.max(computeServiceMillis(state.self), observedMillis)
-            - stalls.getLongestRecentStallMillis();
+    long serviceMillis = computeServiceMillis(state.self);
+    long ownMillis = Math.max(serviceMillis, observedMillis) - stalls.getLongestRecentStallMillis();
     long nowNanos = state.getRunningNanos();
+    if (nowNanos - leadershipNanos < ONSET_NANOS
+        && serviceMillis > followerServiceMillis + state.options.getSlowRoundTripMillis()) {
+      workHoldEndNanos = leadershipNanos + WORK_HOLD_NANOS;
+    }
     if (ownMillis <= state.options.getSlowRoundTripMillis()
         || findBestPeer(peer -> isClearlyBetter(peer, ownMillis)) == ReplicaState.NO_REPLICA) {
       unchallengedNanos = nowNanos;
       return Optional.empty();
     }
-    boolean hasHeld = nowNanos - unchallengedNanos >= HOLD_NANOS;
+    boolean hasHeld = nowNanos - unchallengedNanos >= HOLD_NANOS && nowNanos >= workHoldEndNanos;
     boolean isCutOff =
         isCutOff(state.self) && stalls.getLongestRecentStallMillis() < MIN_SILENT_STALL_MILLIS;
     int successor =

@@ -137,6 +137,22 @@ class LeaderPlacementTest {
     assertSingleHandover(cluster.getPeer(leader, 1), 100);
   }
 
+  /** So it is for a leader with more work than CPU time, whichever replica that is. */
+  @Test
+  void delayThatFollowsTheLeadershipCausesOneHandover() {
+    for (int i = 0; i < 250; i++) {
+      List<NodeId> leaders = cluster.getLeaders().stream().map(replica -> replica.nodeId).toList();
+      for (NodeId replica : cluster.settings.getDispatchReplicas()) {
+        Duration delay = Duration.ofMillis(leaders.contains(replica) ? 70 : 0);
+        trackerByClient
+            .keySet()
+            .forEach(client -> cluster.network.setLinkDelay(replica, client, delay));
+      }
+      cluster.runForMillis(100);
+    }
+    assertEquals(2, cluster.waitForLeader().getStatus().term());
+  }
+
   @Test
   void slowLeaderSkipsASlowFollower() {
     delayNode(leader.nodeId, 30);

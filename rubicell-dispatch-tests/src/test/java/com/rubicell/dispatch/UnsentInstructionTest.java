@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnsentInstructionTest {
   private final DispatchFixture fixture = DispatchFixture.createWithFleet(1);
@@ -373,6 +374,23 @@ class UnsentInstructionTest {
     fixture.runForMillis(60_000);
 
     assertEquals(List.of("cancel"), listUnconfirmedIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 2_000, 6_000})
+  void reportsACancellationOfDisconnectedBatteries(int delayMillis) {
+    connectInverters();
+    fixture.requireAccepted(fixture.createRequest("running", 1_000, "west"));
+    fixture.runForMillis(4_000);
+    fixture.disconnectBattery("west-0");
+    fixture.disconnectBattery("west-1");
+    fixture.runForMillis(delayMillis);
+    cancelInstruction("running");
+    fixture.runForMillis(1_000);
+    assertTrue(inverters.getFirst().state.getPowerWatts(fixture.getUptimeMillis()) > 0);
+    fixture.runForMillis(60_000);
+
+    assertEquals(List.of("cancel"), listUnsentIds());
   }
 
   @Test

@@ -423,8 +423,9 @@ final class InstructionDecision {
   }
 
   /**
-   * Returns whether the region's newest setpoints belong to the instruction and may still have
-   * power. Its span does not tell: setpoints start shortly after it, and can outlast it.
+   * Returns whether the region's newest setpoints belong to the instruction and it may still have
+   * power. Its span does not tell: setpoints start shortly after it, and can outlast it. Nor do the
+   * setpoints alone: a re-split gives 0 W to offline batteries, which run until their leases end.
    */
   private boolean mayFollow(int regionIndex, long instructionIndex) {
     OptionalLong unappliedIndex = context.log().findUnappliedAssignment(regionIndex);
@@ -434,7 +435,14 @@ final class InstructionDecision {
             .getSchedule()
             .findAssignment(regionIndex)
             .filter(assignment -> assignment.instructionIndex() == instructionIndex)
-            .filter(assignment -> assignment.holdsBatteryAfter(timeMillis))
+            .filter(
+                assignment ->
+                    assignment.holdsBatteryAfter(timeMillis)
+                        || schedule
+                            .findLevelInForce(regionIndex, timeMillis)
+                            .filter(level -> level.instructionIndex() == instructionIndex)
+                            .filter(level -> level.profile().hasPowerAfter(timeMillis))
+                            .isPresent())
             .isPresent();
   }
 

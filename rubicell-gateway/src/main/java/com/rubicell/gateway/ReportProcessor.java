@@ -78,6 +78,9 @@ final class ReportProcessor implements ReportHandler {
       int stateOfChargeWattHours,
       StatusExtension extension) {
     workCount++;
+    if (slot % Device.PREFETCH_SLOT_COUNT == 0 && getSource().getDevice().isHub) {
+      getSource().getDevice().prefetchSlots(slot);
+    }
     BatterySession session = findSession(slot);
     getSource().acceptsBatchedAcknowledgements = extension.acceptsBatchedAcknowledgements();
     if (extension.checksReasonCodes()) {

@@ -12,11 +12,12 @@ import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.concurrent.Future;
@@ -74,8 +75,9 @@ final class StreamPoller implements EpollIoHandle {
   private final InputBatch input = new InputBatch();
   private final IoEventLoop eventLoop;
   private final FileDescriptor epoll = Native.newEpollCreate();
-  private final MemorySegment events =
-      Arena.ofAuto().allocate((long) MAX_BATCH_EVENT_COUNT * EVENT_BYTES, Long.BYTES);
+  private final ByteBuffer events =
+      ByteBuffer.allocateDirect(MAX_BATCH_EVENT_COUNT * EVENT_BYTES).order(ByteOrder.nativeOrder());
+  private final long eventsAddress = MemorySegment.ofBuffer(events).address();
   private final IoRegistration registration;
   private @Nullable EpollStream[] streamsByDescriptor = new EpollStream[0];
 
@@ -259,8 +261,7 @@ final class StreamPoller implements EpollIoHandle {
   }
 
   private @Nullable EpollStream findStream(int eventIndex) {
-    return streamsByDescriptor[
-        events.get(JAVA_INT, (long) eventIndex * EVENT_BYTES + DESCRIPTOR_OFFSET)];
+    return streamsByDescriptor[events.getInt(eventIndex * EVENT_BYTES + DESCRIPTOR_OFFSET)];
   }
 
   /**
@@ -281,9 +282,7 @@ final class StreamPoller implements EpollIoHandle {
         // The stream may have been closed or replaced since the event, and a read never blocks.
         EpollStream stream = findStream(nextEventIndex);
         boolean hasMoreInput =
-            stream != null
-                && input.readStream(
-                    stream, events.get(JAVA_INT, (long) nextEventIndex * EVENT_BYTES));
+            stream != null && input.readStream(stream, events.getInt(nextEventIndex * EVENT_BYTES));
         if (!hasMoreInput || !isDraining || ++eventReadCount == MAX_EVENT_READ_COUNT) {
           nextEventIndex++;
           eventReadCount = 0;
@@ -328,8 +327,7 @@ final class StreamPoller implements EpollIoHandle {
     try {
       return Math.max(
           0,
-          (int)
-              EPOLL_WAIT.invokeExact(epoll.intValue(), events.address(), MAX_BATCH_EVENT_COUNT, 0));
+          (int) EPOLL_WAIT.invokeExact(epoll.intValue(), eventsAddress, MAX_BATCH_EVENT_COUNT, 0));
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call epoll_wait on " + epoll, e);
     }

@@ -1,9 +1,7 @@
 package com.rubicell.mqtt;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
 import io.netty.internal.tcnative.SSL;
-import java.lang.foreign.MemorySegment;
+import io.netty.util.internal.PlatformDependent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +30,6 @@ final class TlsPrefetcher {
   private static final int USED_BUFFER_BYTES = 0x28;
 
   private static final int CACHE_LINE_BYTES = 64;
-
-  @SuppressWarnings("restricted")
-  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private final int cipherOffset;
 
@@ -95,7 +90,10 @@ final class TlsPrefetcher {
     return sum;
   }
 
+  /**
+   * Under a gateway's inlining limits, a MemorySegment's checks are calls, and no loads overlap.
+   */
   private static long readWord(long address) {
-    return MEMORY.get(JAVA_LONG_UNALIGNED, address);
+    return PlatformDependent.getLong(address);
   }
 }

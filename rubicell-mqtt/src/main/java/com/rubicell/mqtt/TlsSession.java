@@ -2,6 +2,7 @@ package com.rubicell.mqtt;
 
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.internal.tcnative.SSL;
+import io.netty.util.internal.PlatformDependent;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import javax.net.ssl.SSLException;
@@ -15,7 +16,8 @@ final class TlsSession {
   /** The most plaintext in one record. */
   static final int MAX_RECORD_BYTES = 16 * 1024;
 
-  static final boolean CAN_PREFETCH = TlsPrefetcher.isLayoutKnown();
+  static final boolean CAN_PREFETCH =
+      PlatformDependent.hasUnsafe() && TlsPrefetcher.isLayoutKnown();
 
   private static final VarHandle NETWORK_BIO = findNetworkBioField();
 

@@ -72,9 +72,10 @@ public final class BatterySession {
     this.region = region;
     this.offset = enrolment.regionOffset();
     this.row = region.table.internOffset(offset);
-    this.monitor = enrolment.isRetired() ? new ResponseMonitor() : region.table.monitors[row];
+    SessionTable.Evidence evidence = region.table.getEvidence(row);
+    this.monitor = evidence.monitor();
     this.state = new SetpointState(region, row);
-    this.identity = region.table.identities[row];
+    this.identity = evidence.identity();
   }
 
   public BatteryEnrolment getEnrolment() {

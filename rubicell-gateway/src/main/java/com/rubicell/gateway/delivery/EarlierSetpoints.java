@@ -1,5 +1,6 @@
 package com.rubicell.gateway.delivery;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -10,12 +11,12 @@ import java.util.stream.LongStream;
  */
 final class EarlierSetpoints {
   /** The index of each replaced setpoint, and the negated index of each unconfirmed one. */
-  private long[] values = new long[2];
+  private long[] values = LongArrays.EMPTY_ARRAY;
 
   private int count;
 
-  boolean isEmpty() {
-    return count == 0;
+  int getCount() {
+    return count;
   }
 
   boolean hasUnconfirmed() {
@@ -82,7 +83,7 @@ final class EarlierSetpoints {
       }
     }
     if (count == values.length) {
-      values = Arrays.copyOf(values, 2 * count);
+      values = Arrays.copyOf(values, 2 * count + 1);
     }
     values[count] = setpointIndex;
     return count++;

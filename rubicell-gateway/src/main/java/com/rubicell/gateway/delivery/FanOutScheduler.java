@@ -42,6 +42,7 @@ final class FanOutScheduler {
   /** Includes each region whose queue has rows. */
   private final BitSet waitingRegionIndexes = new BitSet();
 
+  private final int[] readyPositions = new int[SessionPrefetcher.BATCH_SESSION_COUNT];
   private boolean isSliceScheduled;
   private boolean isPollScheduled;
 
@@ -212,7 +213,7 @@ final class FanOutScheduler {
     boolean isDeferred = !region.queue.hasRows(/* isDeferred= */ false);
     while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
       int row = region.queue.pollRow(isDeferred);
-      if (serveRow(region, row, nowMillis)) {
+      if (serveRow(region.table.sessions[row], nowMillis)) {
         region.queue.recordTimeSlice();
       }
       serveGroup(region.table.groups[row], nowMillis);
@@ -225,17 +226,24 @@ final class FanOutScheduler {
       return;
     }
     BitSet positions = group.queuedPositions;
-    for (int position = positions.nextSetBit(0);
-        position >= 0;
-        position = positions.nextSetBit(position + 1)) {
-      GatewayRegion region = group.getRegion(position);
-      int row = group.getRow(position);
-      if (!region.queue.containsRow(row)) {
-        positions.clear(position);
-      } else if (region.queue.isReady(row) && !region.pause.isPaused()) {
-        positions.clear(position);
-        region.queue.removeRow(row);
-        serveRow(region, row, nowMillis);
+    for (int position = positions.nextSetBit(0); position >= 0; ) {
+      int count = 0;
+      for (;
+          position >= 0 && count < readyPositions.length;
+          position = positions.nextSetBit(position + 1)) {
+        GatewayRegion region = group.getRegion(position);
+        int row = group.getRow(position);
+        if (!region.queue.containsRow(row)) {
+          positions.clear(position);
+        } else if (region.queue.isReady(row) && !region.pause.isPaused()) {
+          positions.clear(position);
+          region.queue.removeRow(row);
+          readyPositions[count++] = position;
+        }
+      }
+      SessionPrefetcher.prefetchSessions(group.sessions, count, index -> readyPositions[index]);
+      for (int index = 0; index < count; index++) {
+        serveRow(group.sessions[readyPositions[index]], nowMillis);
       }
     }
   }
@@ -256,10 +264,10 @@ final class FanOutScheduler {
     return true;
   }
 
-  private boolean serveRow(GatewayRegion region, int row, long nowMillis) {
-    BatterySession session = region.table.sessions[row];
+  private boolean serveRow(@Nullable BatterySession session, long nowMillis) {
     return session != null
-        && serveSession(session, Objects.requireNonNull(region.findCurrentBatch()), nowMillis);
+        && serveSession(
+            session, Objects.requireNonNull(session.region.findCurrentBatch()), nowMillis);
   }
 
   private boolean serveSession(BatterySession session, SetpointBatch batch, long nowMillis) {

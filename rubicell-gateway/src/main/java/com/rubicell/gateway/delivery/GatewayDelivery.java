@@ -194,7 +194,7 @@ public final class GatewayDelivery implements EnrolmentView {
             getRegion(enrolment.regionIndex()),
             groupNumber == BatterySink.NO_WRITE_GROUP
                 ? null
-                : writeGroups.computeIfAbsent(groupNumber, _ -> new WriteGroup()));
+                : writeGroups.computeIfAbsent(groupNumber, WriteGroup::new));
     sessionsByBattery.put(batteryIndex, session);
     // A retired battery's session only uploads readings.
     session.isAttached = !enrolment.isRetired();
@@ -269,7 +269,7 @@ public final class GatewayDelivery implements EnrolmentView {
       long nowMillis = clock.getNowMillis();
       session.recordReading(second, joules, instructionIndex, nowMillis);
       examiner.examineIfDue(session, nowMillis);
-      if (session.state.getServedIndex() == 0) {
+      if (session.state.getServedIndex() == 0 && !session.state.needsNothing()) {
         sender.queueIfUnserved(session, session.statusMillis);
       }
     }

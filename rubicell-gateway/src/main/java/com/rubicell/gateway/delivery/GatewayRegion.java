@@ -27,7 +27,7 @@ final class GatewayRegion {
   final FanOutQueue queue = new FanOutQueue();
 
   /** The totals of the interval in progress. */
-  RegionTotals totals = new RegionTotals();
+  RegionTotals totals = new RegionTotals(table);
 
   boolean hasRosterChanged;
   boolean hasNewBattery;
@@ -71,8 +71,11 @@ final class GatewayRegion {
   }
 
   void removeSession(BatterySession session, long nowMillis) {
-    totals = totals.removeSession(session.row);
-    table.removeSession(session.row, nowMillis);
+    // Not every sum can drop one battery, so the other sessions are examined again.
+    if (table.hasFlag(session.row, SessionTable.EXAMINED) && !totals.isCompleting) {
+      totals = new RegionTotals(table);
+    }
+    table.removeSession(session, nowMillis);
     rosterRows.clear(session.row);
     hasRosterChanged = true;
   }
@@ -96,8 +99,8 @@ final class GatewayRegion {
       if (!isStatusOverdue(row, inputMillis)) {
         continue;
       }
-      if (table.assignedRows.get(row)) {
-        table.idleRows.clear(row);
+      if (table.hasFlag(row, SessionTable.ASSIGNED)) {
+        table.clearFlags(row, SessionTable.IDLE);
       }
       if (table.getLinkClass(row) > RegionAvailability.DEPRIORITIZED_LINK_CLASS) {
         table.states[row] = RegionAvailability.markDeprioritized(table.states[row]);
@@ -108,10 +111,12 @@ final class GatewayRegion {
 
   /** Allows for entries that this gateway never saw, which may have held any battery. */
   void recordSkippedEntries(long inputMillis) {
-    table.assignedRows.or(table.idleRows);
-    table.attachedRows.stream()
-        .filter(row -> isStatusOverdue(row, inputMillis))
-        .forEach(table.idleRows::clear);
+    for (int row = 0; row < table.getRowCount(); row++) {
+      if (table.hasFlag(row, SessionTable.IDLE)) {
+        table.setFlags(row, SessionTable.ASSIGNED);
+        table.clearFlags(row, isStatusOverdue(row, inputMillis) ? SessionTable.IDLE : 0);
+      }
+    }
   }
 
   /** Keeps a removed battery in the roster, as deprioritized, while it moves to another gateway. */
@@ -210,19 +215,18 @@ final class GatewayRegion {
 
   /** Queues every battery of {@code batch} but those that are idle and stay released. */
   private void queueRows(SetpointBatch batch, long nowMillis) {
-    table.assignedRows.or(batch.getHeldRows());
-    BitSet idleRows = batch.copyRows();
-    idleRows.and(table.idleRows);
-    idleRows.andNot(batch.getHeldRows());
-    for (int row = idleRows.nextSetBit(0); row >= 0; row = idleRows.nextSetBit(row + 1)) {
-      batch.recordIdle(table.offsets[row]);
-    }
     BitSet rows = batch.copyRows();
-    rows.and(table.attachedRows);
-    rows.andNot(idleRows);
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      if (batch.isHeld(row)) {
+        table.setFlags(row, SessionTable.ASSIGNED);
+      } else if (table.hasFlag(row, SessionTable.IDLE)) {
+        batch.recordIdle(table.offsets[row]);
+        rows.clear(row);
+        continue;
+      }
       table.markInGroup(row);
     }
+    rows.and(table.attachedRows);
     queue.replaceRows(
         rows,
         row ->

@@ -107,7 +107,7 @@ final class GatewayReporter {
       }
       if (areTotalsDue(region)) {
         if (isAfterPause) {
-          region.totals = new RegionTotals();
+          region.totals = new RegionTotals(region.table);
         }
         dueRegions.addLast(region);
       }
@@ -134,7 +134,7 @@ final class GatewayReporter {
         return;
       }
       region.totals.publishTo(reportSender, region);
-      region.totals = new RegionTotals();
+      region.totals = new RegionTotals(region.table);
       dueRegions.removeFirst();
     }
     finishTick();

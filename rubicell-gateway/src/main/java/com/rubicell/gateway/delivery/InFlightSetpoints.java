@@ -3,7 +3,6 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.MutableSetpoint;
 import com.rubicell.protocol.ClusterSettings;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each setpoint its deadline, and counts it for the barrier until it is answered or has
@@ -24,7 +23,6 @@ final class InFlightSetpoints {
   private final SendLimiter limiter;
   private final MutableSetpoint setpoint = new MutableSetpoint();
   private final QueueDelay queueDelay = new QueueDelay();
-  private @Nullable WriteGroup answeringGroup;
   private long sentCount;
   private long appliedCount;
   private long expiredCount;
@@ -66,7 +64,7 @@ final class InFlightSetpoints {
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
     long deadlineMillis = selectDeadlineMillis(link, batch, nowMillis);
-    long previousEndMillis = clock.toGatewayMillis(session.state.sent.getTimes().getEndMillis());
+    long previousEndMillis = clock.toGatewayMillis(session.state.sent.getEndMillis());
     session.region.totals.beginMonitorChange(session);
     if (session.state.getAppliedIndex() != 0 && previousEndMillis < nowMillis) {
       session.monitor.recordCommand(ResponseMonitor.RELEASED, previousEndMillis);
@@ -130,9 +128,8 @@ final class InFlightSetpoints {
     if (link.isMeasured()) {
       queueDelay.recordAnswer(
           (int) (nowMillis - sentMillis) - link.getMinRoundTripMillis(),
-          session.group == null || !session.group.equals(answeringGroup),
+          session.group == null ? session.getHandle() : ~session.group.number,
           nowMillis);
-      answeringGroup = session.group;
     }
     link.recordAnswer(
         answer,

@@ -52,8 +52,7 @@ final class LeaseRenewer {
    * a late renewal would; see models/continuation.pml.
    */
   boolean canContinue(BatterySession session, SetpointBatch batch) {
-    long endMillis =
-        Math.min(session.state.sent.getTimes().getEndMillis(), batch.times.getEndMillis());
+    long endMillis = Math.min(session.state.sent.getEndMillis(), batch.times.getEndMillis());
     return session.acceptsContinuations
         && clock.toGatewayMillis(endMillis) >= clock.getGrantMillis() + holdTimeoutMillis;
   }

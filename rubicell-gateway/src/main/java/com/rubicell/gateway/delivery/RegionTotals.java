@@ -1,5 +1,10 @@
 package com.rubicell.gateway.delivery;
 
+import static com.rubicell.gateway.delivery.SessionTable.EXAMINED;
+import static com.rubicell.gateway.delivery.SessionTable.LIMITED;
+import static com.rubicell.gateway.delivery.SessionTable.MONITORED;
+import static com.rubicell.gateway.delivery.SessionTable.STEADY;
+
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.dispatch.delivery.message.RecentBatteries;
@@ -8,7 +13,6 @@ import com.rubicell.dispatch.delivery.message.ReportSender;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** The sums over the reporting sessions of one region, collected during one second. */
@@ -24,19 +28,22 @@ final class RegionTotals {
   long belowReserveWattHours;
   long aboveCapacityWattHours;
 
-  /** The sessions that are included, or that were examined and found offline. */
-  final BitSet examinedRows = new BitSet();
-
   /** Whether the remaining sessions are being examined, which must not start again. */
   boolean isCompleting;
 
-  private final BitSet limitedRows = new BitSet();
-  private final BitSet steadyRows = new BitSet();
+  private final SessionTable table;
+  private boolean hasLimits;
   private final List<RecentBatteries.Battery> recentBatteries = new ArrayList<>();
   private long deliveredWatts;
   private final OutputTotals outputs = new OutputTotals();
   private final OutputTotals outdatedOutputs = new OutputTotals();
-  private final BitSet monitoredRows = new BitSet();
+
+  RegionTotals(SessionTable table) {
+    this.table = table;
+    for (int row = 0, rowCount = table.getRowCount(); row < rowCount; row++) {
+      table.clearFlags(row, EXAMINED | MONITORED | STEADY | LIMITED);
+    }
+  }
 
   void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {
     boolean hasReading = session.hasRecentReading(inputMillis);
@@ -44,7 +51,7 @@ final class RegionTotals {
       meteredWatts += session.meteredWatts;
       reportingBatteryCount++;
     }
-    if (RegionAvailability.isAvailable(session.region.table.states[session.row])) {
+    if (RegionAvailability.isAvailable(table.states[session.row])) {
       long usableWattHours = session.getUsableWattHours();
       belowReserveWattHours += Math.max(0, -usableWattHours);
       aboveCapacityWattHours +=
@@ -52,8 +59,9 @@ final class RegionTotals {
     }
     byte sessionLimits = session.getPowerLimits();
     if (sessionLimits != PowerLimits.NONE) {
-      limitedRows.set(session.row);
-      session.region.table.powerLimits[session.row] = sessionLimits;
+      hasLimits = true;
+      table.setFlags(session.row, LIMITED);
+      table.powerLimits[session.row] = sessionLimits;
     }
     int outputWatts = 0;
     if (hasReading) {
@@ -68,10 +76,10 @@ final class RegionTotals {
       recentBatteries.add(
           new RecentBatteries.Battery(session.offset, readingWatts, outputWatts, isOverdue));
     } else {
-      steadyRows.set(session.row);
+      table.setFlags(session.row, STEADY);
     }
     if (hasReading && session.hasKnownCommand()) {
-      monitoredRows.set(session.row);
+      table.setFlags(session.row, MONITORED);
       outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
     } else {
       outputs.addUnmeteredBattery(session.state.hasAppliedLastSent() || !session.hasKnownCommand());
@@ -90,18 +98,11 @@ final class RegionTotals {
     addMonitoredSession(session, outputs, 1);
   }
 
-  /** Returns the totals to continue with once the row's session has ended. */
-  RegionTotals removeSession(int row) {
-    monitoredRows.clear(row);
-    // Not every sum can drop one battery, so the other sessions are examined again.
-    return examinedRows.get(row) && !isCompleting ? new RegionTotals() : this;
-  }
-
   private void addMonitoredSession(BatterySession session, OutputTotals target, long sign) {
-    if (monitoredRows.get(session.row)) {
+    if (table.hasFlag(session.row, MONITORED)) {
       target.addBattery(session.monitor, session.readingInstructionIndex != 0);
       // The leader may subtract the values that recentBatteries has for any other.
-      if (steadyRows.get(session.row)) {
+      if (table.hasFlag(session.row, STEADY)) {
         meteredWatts += sign * session.meteredWatts;
         deliveredWatts += sign * getInstructedWatts(session);
       }
@@ -120,8 +121,8 @@ final class RegionTotals {
   }
 
   void publishTo(ReportSender reportSender, GatewayRegion region) {
-    SessionTable table = region.table;
-    int[] rows = table.sortRowsByOffset(limitedRows);
+    int[] rows =
+        hasLimits ? table.sortRowsByOffset(row -> table.hasFlag(row, LIMITED)) : new int[0];
     byte[] limits = new byte[rows.length];
     for (int index = 0; index < rows.length; index++) {
       limits[index] = table.powerLimits[rows[index]];
@@ -136,6 +137,6 @@ final class RegionTotals {
             aboveCapacityWattHours,
             RecentBatteries.create(recentBatteries)),
         new OffsetValues(table.selectOffsets(rows), limits),
-        table.selectOffsets(table.sortRowsByOffset(steadyRows)));
+        table.selectOffsets(table.sortRowsByOffset(row -> table.hasFlag(row, STEADY))));
   }
 }

@@ -3,7 +3,6 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.RegionAvailability;
-import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -22,13 +21,13 @@ final class SessionExaminer {
   }
 
   void examineIfDue(BatterySession session, long nowMillis) {
-    RegionTotals totals = session.region.totals;
-    if (!totals.examinedRows.get(session.row)) {
-      totals.examinedRows.set(session.row);
+    if (!session.region.table.hasFlag(session.row, SessionTable.EXAMINED)) {
+      session.region.table.setFlags(session.row, SessionTable.EXAMINED);
       updateState(session, nowMillis);
       long inputMillis = nowMillis - clock.getInputLagMillis();
       if (session.isReporting(inputMillis)) {
-        totals.addSession(session, inputMillis, clock.getJournalTimeMillis(nowMillis));
+        session.region.totals.addSession(
+            session, inputMillis, clock.getJournalTimeMillis(nowMillis));
       }
     }
   }
@@ -40,14 +39,13 @@ final class SessionExaminer {
   int examineRemainingSessions(GatewayRegion region, int maxCount) {
     long nowMillis = clock.getNowMillis();
     region.totals.isCompleting = true;
-    var rows = (BitSet) region.table.attachedRows.clone();
-    rows.andNot(region.totals.examinedRows);
+    SessionTable table = region.table;
     int count = 0;
-    for (int row = rows.nextSetBit(0);
-        row >= 0 && count < maxCount;
-        row = rows.nextSetBit(row + 1)) {
-      examineIfDue(Objects.requireNonNull(region.table.sessions[row]), nowMillis);
-      count++;
+    for (int row = 0; row < table.getRowCount() && count < maxCount; row++) {
+      if (!table.hasFlag(row, SessionTable.EXAMINED) && table.attachedRows.get(row)) {
+        examineIfDue(Objects.requireNonNull(table.sessions[row]), nowMillis);
+        count++;
+      }
     }
     return count;
   }
@@ -56,7 +54,7 @@ final class SessionExaminer {
   OffsetValues createRoster(GatewayRegion region) {
     long nowMillis = clock.getNowMillis();
     SessionTable table = region.table;
-    int[] rows = table.sortRowsByOffset(region.getRosterRows());
+    int[] rows = table.sortRowsByOffset(region.getRosterRows()::get);
     byte[] states = new byte[rows.length];
     for (int index = 0; index < rows.length; index++) {
       if (table.states[rows[index]] == RegionAvailability.OFFLINE) {

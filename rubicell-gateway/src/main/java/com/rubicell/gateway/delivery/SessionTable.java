@@ -4,6 +4,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,21 +14,35 @@ import org.jspecify.annotations.Nullable;
  * <p>A battery gets a row when it attaches, and keeps it for a time after its session.
  */
 final class SessionTable {
+  record Evidence(ResponseMonitor monitor, IdentityMonitor identity) {}
+
   static final int NO_STEADY_WATTS = Integer.MIN_VALUE;
+
+  // The flags of a row.
+
+  /** The battery has confirmed a release, or its readings show that it follows nothing. */
+  static final int IDLE = 1;
+
+  /**
+   * An entry has held the battery since it was last seen idle. One that has fallen silent here may
+   * have got that setpoint from another gateway.
+   */
+  static final int ASSIGNED = 2;
+
+  /** The region's totals include the session, or it was examined and found offline. */
+  static final int EXAMINED = 4;
+
+  /** Those totals follow each change of the session's monitor. */
+  static final int MONITORED = 8;
+
+  /** No other gateway's totals can include the battery. */
+  static final int STEADY = 16;
+
+  /** Those totals include the battery's {@link #powerLimits}. */
+  static final int LIMITED = 32;
 
   /** The rows that have a session. */
   final BitSet attachedRows = new BitSet();
-
-  /**
-   * The batteries that have confirmed a release, or whose readings show that they follow nothing.
-   */
-  final BitSet idleRows = new BitSet();
-
-  /**
-   * The batteries that an entry has held since they were last seen idle. One that has fallen silent
-   * here may have got that setpoint from another gateway.
-   */
-  final BitSet assignedRows = new BitSet();
 
   int[] offsets = {};
   @Nullable BatterySession[] sessions = new BatterySession[0];
@@ -50,9 +65,16 @@ final class SessionTable {
   @Nullable WriteGroup[] groups = new WriteGroup[0];
   int[] groupPositions = {};
 
-  // These outlast a session, so that reconnecting clears no evidence.
-  ResponseMonitor[] monitors = {};
-  IdentityMonitor[] identities = {};
+  private byte[] flags = {};
+
+  /**
+   * What an ended session has left for the next, so that reconnecting clears no evidence. While
+   * only a session refers to its monitors, the collector keeps them beside it.
+   */
+  private @Nullable Evidence[] evidence = new Evidence[0];
+
+  /** No status is late before this time. */
+  private long nextDeadlineMillis;
 
   private final Int2IntOpenHashMap rowByOffset = new Int2IntOpenHashMap();
   private final BitSet usedRows = new BitSet();
@@ -68,6 +90,23 @@ final class SessionTable {
     return usedRows.length();
   }
 
+  boolean hasFlag(int row, int flag) {
+    return (flags[row] & flag) != 0;
+  }
+
+  void setFlags(int row, int mask) {
+    flags[row] = (byte) (flags[row] | mask);
+  }
+
+  void clearFlags(int row, int mask) {
+    flags[row] = (byte) (flags[row] & ~mask);
+  }
+
+  Evidence getEvidence(int row) {
+    Evidence left = evidence[row];
+    return left != null ? left : new Evidence(new ResponseMonitor(), new IdentityMonitor());
+  }
+
   /** Returns the row of {@code offset}, which it adds if necessary. */
   int internOffset(int offset) {
     int row = rowByOffset.getOrDefault(offset, -1);
@@ -80,22 +119,23 @@ final class SessionTable {
       }
       rowByOffset.put(offset, row);
       offsets[row] = offset;
-      monitors[row] = new ResponseMonitor();
-      identities[row] = new IdentityMonitor();
+      flags[row] = 0;
+      evidence[row] = null;
     }
     return row;
   }
 
   /** Frees and returns the rows that have had no session since {@code timeMillis}. */
   BitSet removeRowsDetachedBefore(long timeMillis) {
-    BitSet rows = selectRowsBefore(timeMillis);
-    rows.and(usedRows);
+    var rows = (BitSet) usedRows.clone();
     rows.andNot(attachedRows);
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      rows.set(row, (int) timeMillis - statusDeadlinesMillis[row] > 0);
+    }
     if (!rows.isEmpty()) {
       rows.stream().forEach(row -> rowByOffset.remove(offsets[row]));
       usedRows.andNot(rows);
       unsortedRows.andNot(rows);
-      assignedRows.andNot(rows);
       sortedKeys = Arrays.stream(sortedKeys).filter(key -> !rows.get((int) key)).toArray();
       lastRosterOffsets = new int[0];
       lastRosterRows = lastRosterOffsets;
@@ -113,8 +153,8 @@ final class SessionTable {
     return lastRosterRows;
   }
 
-  /** Returns {@code rows} by ascending offset. */
-  int[] sortRowsByOffset(BitSet rows) {
+  /** Returns the rows that {@code filter} accepts, by ascending offset. */
+  int[] sortRowsByOffset(IntPredicate filter) {
     if (!unsortedRows.isEmpty()) {
       int sortedCount = sortedKeys.length;
       sortedKeys = Arrays.copyOf(sortedKeys, sortedCount + unsortedRows.cardinality());
@@ -127,13 +167,14 @@ final class SessionTable {
       Arrays.sort(sortedKeys, sortedCount, sortedKeys.length);
       Arrays.sort(sortedKeys);
     }
-    int[] sortedRows = new int[rows.cardinality()];
-    for (int index = 0, count = 0; count < sortedRows.length; index++) {
-      if (rows.get((int) sortedKeys[index])) {
-        sortedRows[count++] = (int) sortedKeys[index];
+    int[] sortedRows = new int[sortedKeys.length];
+    int count = 0;
+    for (long key : sortedKeys) {
+      if (filter.test((int) key)) {
+        sortedRows[count++] = (int) key;
       }
     }
-    return sortedRows;
+    return count == sortedRows.length ? sortedRows : Arrays.copyOf(sortedRows, count);
   }
 
   int[] selectOffsets(int[] rows) {
@@ -144,18 +185,17 @@ final class SessionTable {
 
   /** Returns the sessions whose status was due before {@code inputMillis}. */
   BitSet selectLateRows(long inputMillis) {
-    BitSet rows = selectRowsBefore(inputMillis);
-    rows.and(attachedRows);
-    return rows;
-  }
-
-  private BitSet selectRowsBefore(long timeMillis) {
     var rows = new BitSet(0);
-    int[] deadlinesMillis = statusDeadlinesMillis;
-    for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
-      if ((int) timeMillis - deadlinesMillis[row] > 0) {
-        rows.set(row);
+    if (inputMillis > nextDeadlineMillis) {
+      int minRemainingMillis = SessionTiming.STATUS_INTERVAL_MILLIS;
+      for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
+        int remainingMillis = statusDeadlinesMillis[row] - (int) inputMillis;
+        if (remainingMillis < minRemainingMillis && attachedRows.get(row)) {
+          minRemainingMillis = Math.max(0, remainingMillis);
+          rows.set(row, remainingMillis < 0);
+        }
       }
+      nextDeadlineMillis = minRemainingMillis == 0 ? 0 : inputMillis + minRemainingMillis;
     }
     return rows;
   }
@@ -170,14 +210,17 @@ final class SessionTable {
     states[row] = RegionAvailability.OFFLINE;
     steadyWatts[row] = NO_STEADY_WATTS;
     attachedRows.set(row);
-    idleRows.clear(row);
+    evidence[row] = null;
+    nextDeadlineMillis = 0;
     groups[row] = session.group;
     if (session.group != null) {
-      groupPositions[row] = session.group.addMember(session.region, row);
+      groupPositions[row] = session.group.addMember(session);
     }
   }
 
-  void removeSession(int row, long nowMillis) {
+  void removeSession(BatterySession session, long nowMillis) {
+    int row = session.row;
+    evidence[row] = new Evidence(session.monitor, session.identity);
     statusDeadlinesMillis[row] = (int) nowMillis;
     WriteGroup group = groups[row];
     if (group != null) {
@@ -186,7 +229,7 @@ final class SessionTable {
     groups[row] = null;
     sessions[row] = null;
     attachedRows.clear(row);
-    idleRows.clear(row);
+    clearFlags(row, IDLE | MONITORED);
   }
 
   /** Tells the row's write group, if it has one, that the row is queued. */
@@ -206,7 +249,7 @@ final class SessionTable {
     steadyWatts = Arrays.copyOf(steadyWatts, capacity);
     groups = Arrays.copyOf(groups, capacity);
     groupPositions = Arrays.copyOf(groupPositions, capacity);
-    monitors = Arrays.copyOf(monitors, capacity);
-    identities = Arrays.copyOf(identities, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    evidence = Arrays.copyOf(evidence, capacity);
   }
 }

@@ -96,10 +96,6 @@ final class SetpointBatch {
     return (BitSet) rows.clone();
   }
 
-  BitSet getHeldRows() {
-    return heldRows;
-  }
-
   int getWatts(int row, int point) {
     return wattsByPoint[point][row];
   }

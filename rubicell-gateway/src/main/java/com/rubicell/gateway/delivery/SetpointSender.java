@@ -72,6 +72,9 @@ final class SetpointSender {
       state.recordUnserved();
       scheduler.scheduleSlice();
     }
+    if (state.needsNothing()) {
+      return;
+    }
     SetpointBatch batch = session.region.findCurrentBatch();
     if (batch != null && state.isFollowing(batch.times.setpointIndex())) {
       leases.renewLeaseIfDue(session, nowMillis);
@@ -163,6 +166,7 @@ final class SetpointSender {
   }
 
   private boolean serveSession(BatterySession session, SetpointBatch batch, long nowMillis) {
+    session.state.recordPendingEntry();
     if (isServed(session, batch) || !prepareSession(session, batch, nowMillis)) {
       return false;
     }

@@ -58,6 +58,9 @@ final class SetpointState {
   /** The setpoint from which continuations have led to {@link #appliedIndex}. */
   private long confirmedIndex;
 
+  /** The last entry for which the battery may need something, although it is idle. */
+  private long pendingIndex;
+
   /** When the oldest continuation whose outcome is unknown was sent. */
   private long continuationMillis = NO_TIME;
 
@@ -78,7 +81,22 @@ final class SetpointState {
   }
 
   boolean isIdle() {
-    return region.table.idleRows.get(row);
+    return region.table.hasFlag(row, SessionTable.IDLE);
+  }
+
+  /** Returns whether the battery is idle, and its region's fan-out takes care of the last entry. */
+  boolean needsNothing() {
+    return pendingIndex < region.getLatestIndex() && isIdle() && !needsRevocation();
+  }
+
+  /** Makes each status check the region's last entry again, while the battery is idle. */
+  void recordPendingEntry() {
+    pendingIndex = region.getLatestIndex();
+  }
+
+  /** See {@link SessionPrefetcher}. */
+  long prefetchParts() {
+    return earlier.getCount() + firstAttempt.setpointIndex;
   }
 
   long getServedIndex() {
@@ -113,7 +131,7 @@ final class SetpointState {
 
   /** Returns whether the battery may follow a setpoint of this session. */
   boolean mayBeRunning() {
-    return isCommanded() || !earlier.isEmpty() || sent.isHeld();
+    return isCommanded() || earlier.getCount() > 0 || sent.isHeld();
   }
 
   boolean hasContinuationBefore(long timeMillis) {
@@ -346,12 +364,15 @@ final class SetpointState {
   }
 
   private void setIdle(boolean isIdle) {
-    if (isIdle != isIdle()) {
-      region.table.idleRows.flip(row);
+    if (!isIdle) {
+      region.table.clearFlags(row, SessionTable.IDLE);
+      return;
     }
-    if (isIdle && region.table.assignedRows.get(row)) {
-      region.table.assignedRows.clear(row);
+    if (!isIdle()) {
+      recordPendingEntry();
     }
+    region.table.setFlags(row, SessionTable.IDLE);
+    region.table.clearFlags(row, SessionTable.ASSIGNED);
   }
 
   private void removeAttempt(Attempt attempt) {
@@ -362,7 +383,7 @@ final class SetpointState {
   /** Another gateway may have sent the battery a later re-split of the same instruction. */
   private boolean isExplainedByLastRelease(int joules, long instructionIndex) {
     return !sent.isHeld()
-        && instructionIndex == sent.getTimes().instructionIndex()
+        && instructionIndex == sent.getInstructionIndex()
         && (ResponseMonitor.isStandby(joules)
             || sent.getSetpointIndex() == region.getLatestIndex());
   }

@@ -7,7 +7,6 @@ package com.rubicell.gateway.delivery;
  */
 record SetpointTimes(
     long setpointIndex, long instructionIndex, long startMillis, int[] pointOffsetsMillis) {
-  static final SetpointTimes NONE = new SetpointTimes(0, 0, 0, new int[2]);
 
   int getPointCount() {
     return pointOffsetsMillis.length;

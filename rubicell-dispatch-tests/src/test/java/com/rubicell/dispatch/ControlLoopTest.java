@@ -430,7 +430,7 @@ class ControlLoopTest {
       assertEquals(1, ratios.setpointRatio() * percent / 100, 0.002, "seed " + seed);
       outputSum += ratios.outputRatio();
     }
-    assertEquals(1, outputSum / 3, rampWattsPerSecond < 10_000 ? 0.02 : 0.003);
+    assertEquals(1, outputSum / 3, rampWattsPerSecond < 10_000 ? 0.006 : 0.003);
   }
 
   private record MeanRatios(double setpointRatio, double outputRatio) {}

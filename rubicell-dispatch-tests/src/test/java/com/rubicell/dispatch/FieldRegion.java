@@ -56,6 +56,7 @@ final class FieldRegion {
                   Optional.empty()),
               random.split());
       household = hasHome ? new Household(random.split()) : null;
+      inverter.settleAt(household == null ? 0 : household.advanceTime(0));
     }
 
     @Override
@@ -93,8 +94,6 @@ final class FieldRegion {
     }
     fixture.runForMillis(1000 - fixture.simulation.getTimeMillis() % 1000);
     advanceStep();
-    // The inverters reach their homes' power first.
-    fixture.runForMillis(10_000);
     for (int index = 0; index < batteryCount; index++) {
       scheduleConnection(index, index % GATEWAY_COUNT, random.nextInt(1000));
     }

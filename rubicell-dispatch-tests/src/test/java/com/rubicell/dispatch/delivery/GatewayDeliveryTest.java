@@ -395,7 +395,7 @@ final class GatewayDeliveryTest {
 
     List<RegionTelemetry> regions = cluster.awaitLeader().coordinator.getRegionTelemetry();
     RegionOutput zero = RegionOutput.ZERO;
-    var idleHomes = new RegionOutput.Homes(0, 0, 0, 10);
+    var idleHomes = new RegionOutput.Homes(0, 0, 10, 0, 0);
     assertEquals(
         new RegionTelemetry(
             0,

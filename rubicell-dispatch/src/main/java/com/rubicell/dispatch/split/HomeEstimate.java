@@ -18,6 +18,9 @@ final class HomeEstimate {
   /** The batteries of a failed gateway report again within this many samples. */
   private static final int RECONNECTION_SECONDS = 30;
 
+  /** A sample describes setpoints that are up to this old. */
+  private static final int REPORT_DELAY_SECONDS = 3;
+
   private final int[] reportingCounts = new int[RECONNECTION_SECONDS];
   private int nextCountIndex;
 
@@ -26,6 +29,14 @@ final class HomeEstimate {
 
   private int heldCount;
   private int homeWatts;
+
+  /** The split's count of held batteries, and the samples since it changed. */
+  private int lastSplitCount;
+
+  private int splitSampleCount;
+
+  /** By how much that count stays above the gateways', as when a setpoint cannot be delivered. */
+  private int countOffset;
 
   /** The first samples are incomplete unless they have {@code batteryCount} batteries. */
   HomeEstimate(long releasedWatts, int heldCount, int batteryCount) {
@@ -48,8 +59,10 @@ final class HomeEstimate {
     return releasedWatts;
   }
 
-  /** Call it once a second. */
-  void updateEstimate(RegionOutput output, int reportingCount) {
+  /** Call it once a second. {@code splitCount} is the number that the split in force holds. */
+  void updateEstimate(RegionOutput output, int reportingCount, int splitCount) {
+    splitSampleCount = splitCount == lastSplitCount && homeWatts != 0 ? splitSampleCount + 1 : 0;
+    lastSplitCount = splitCount;
     reportingCounts[nextCountIndex] = reportingCount;
     nextCountIndex = (nextCountIndex + 1) % RECONNECTION_SECONDS;
     long expectedCount = Arrays.stream(reportingCounts).max().orElseThrow();
@@ -62,8 +75,11 @@ final class HomeEstimate {
       }
     }
     if (100L * reportingCount >= MIN_REPORTING_PERCENT * expectedCount) {
-      releasedWatts = output.sumReleasedWatts();
-      heldCount = homes.heldCount();
+      if (homeWatts == 0 || splitSampleCount >= REPORT_DELAY_SECONDS) {
+        countOffset = homeWatts == 0 || splitCount == 0 ? 0 : splitCount - homes.heldCount();
+      }
+      releasedWatts = output.sumReleasedWatts() + (long) homeWatts * homes.unknownCount();
+      heldCount = homes.heldCount() + countOffset;
     }
   }
 }

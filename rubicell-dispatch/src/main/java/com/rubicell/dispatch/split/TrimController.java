@@ -132,7 +132,14 @@ public final class TrimController implements Correction.Source {
         && loop.failedCount == countFailedBatteries(regionIndex)) {
       return;
     }
-    loop.homes.updateEstimate(telemetry.output(), telemetry.reportingBatteryCount());
+    int splitCount =
+        state
+            .getSchedule()
+            .findAssignment(regionIndex)
+            .filter(assignment -> assignment.profile().getSpan().contains(timeMillis))
+            .map(assignment -> assignment.split().countHeld())
+            .orElse(0);
+    loop.homes.updateEstimate(telemetry.output(), telemetry.reportingBatteryCount(), splitCount);
     loop.loss.updateEstimate(telemetry.output(), hasHomes(timeMillis));
     loop.hasUnresponsiveBattery = telemetry.output().sumUnresponsive().batteryCount() > 0;
     loop.failedCount = loop.hasUnresponsiveBattery ? countFailedBatteries(regionIndex) : 0;

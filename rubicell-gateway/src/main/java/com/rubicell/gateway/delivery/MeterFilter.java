@@ -23,7 +23,7 @@ abstract class MeterFilter {
   private static final int NOISE_DECAY_DIVISOR = 64;
 
   /** Readings are limited to this magnitude, so that their bounds and differences are ints. */
-  private static final int MAX_JOULES = 1 << 28;
+  static final int MAX_JOULES = 1 << 28;
 
   /** The bounds of the two latest readings together, which one wrong reading cannot narrow. */
   int minWatts;

@@ -15,6 +15,7 @@ final class OutputTotals {
 
   private long releasedWatts;
   private int heldCount;
+  private int unknownCount;
   private long knownWatts;
   private int knownCount;
 
@@ -70,7 +71,8 @@ final class OutputTotals {
     knownCount += isKnown ? 1 : 0;
     int command = monitor.isHeld ? monitor.commandWatts : 0;
     commandWatts += command;
-    heldCount += monitor.isHeld || !isKnown ? 1 : 0;
+    heldCount += monitor.isHeld ? 1 : 0;
+    unknownCount += monitor.isHeld || isKnown ? 0 : 1;
     int witnessCount = monitor.countRequiredWitnesses();
     requiredWitnessCount += monitor.isHeld || monitor.isUnresponsive() ? witnessCount : 0;
     if (monitor.isUnresponsive()) {
@@ -109,7 +111,7 @@ final class OutputTotals {
         uninstructedWatts,
         commandWatts,
         failedCommandWatts,
-        new RegionOutput.Homes(releasedWatts, heldCount, knownWatts, knownCount),
+        new RegionOutput.Homes(releasedWatts, heldCount, unknownCount, knownWatts, knownCount),
         new RegionOutput.Gain(weightWatts, weightedOutputWatts, weightedErrorWatts, measuredCount),
         scaled.createDeviation(),
         fixed.createDeviation(),

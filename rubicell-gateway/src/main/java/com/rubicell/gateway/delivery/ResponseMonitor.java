@@ -78,6 +78,9 @@ final class ResponseMonitor extends FailureDetector {
   /** Whether the last response began far later than most do. */
   private boolean isSlow;
 
+  /** Whether {@link #homeWatts} is known, or all readings at rest have been 0 J. */
+  private boolean hasHomeEvidence;
+
   private long lastSecond;
   private long readingMillis;
 
@@ -97,6 +100,9 @@ final class ResponseMonitor extends FailureDetector {
   private int stepWatts;
 
   private long stepSecond;
+
+  /** The energy that it has not delivered since it should have responded. */
+  private int missedJoules;
 
   /** The first command since the output had that value, which may have been a small change. */
   private long firstChangeSecond;
@@ -230,11 +236,10 @@ final class ResponseMonitor extends FailureDetector {
     if (motion != Motion.AWAITED) {
       return motion == Motion.FIXED;
     }
-    long hiddenSeconds = computeHiddenSeconds();
+    // The factor allows for an inverter's loss.
     return lastSecond - stepSecond
-        >= (isResponseMeasured
-            ? responseSeconds + hiddenSeconds
-            : Math.max(USUAL_RESPONSE_SECONDS, USUAL_RESPONSE_SECONDS / 2 + hiddenSeconds));
+            >= (isResponseMeasured ? responseSeconds : USUAL_RESPONSE_SECONDS)
+        && Math.abs(missedJoules) >= stepJoules * 10 / 9;
   }
 
   /** Returns for how long the steps of the meter may hide a response. */
@@ -338,9 +343,10 @@ final class ResponseMonitor extends FailureDetector {
       }
       steadyWatts = outputWatts;
       stepSecond = second;
+      missedJoules = 0;
     }
     // Only a battery that idles can be seen to ignore a release.
-    boolean isOutputKnown = isHeld || (hasHomePower && commandWatts == 0);
+    boolean isOutputKnown = isHeld || (hasHomeEvidence && commandWatts == 0);
     motion =
         isOutputKnown && getStepDistanceWatts() >= getMinStepWatts()
             ? Motion.AWAITED
@@ -365,9 +371,13 @@ final class ResponseMonitor extends FailureDetector {
             || ((endsRun || isStandby(stepWatts))
                 && Math.abs((long) lastJoules - stepWatts) >= distanceWatts);
     if (!hasMoved) {
+      if (lastSecond - stepSecond
+          >= (isResponseMeasured ? responseSeconds : USUAL_RESPONSE_SECONDS / 2)) {
+        missedJoules =
+            Math.clamp(missedJoules + predictWatts() - lastJoules, -MAX_JOULES, MAX_JOULES);
+      }
       int timeoutSeconds = Math.min(responseSeconds + USUAL_RESPONSE_SECONDS, MAX_RESPONSE_SECONDS);
-      if (motion == Motion.AWAITED
-          && lastSecond - stepSecond >= timeoutSeconds + computeHiddenSeconds()) {
+      if (isUnresponsive() && lastSecond - stepSecond >= timeoutSeconds + computeHiddenSeconds()) {
         motion = Motion.FIXED;
       }
       return;
@@ -380,9 +390,13 @@ final class ResponseMonitor extends FailureDetector {
     } else if (isStepIsolated || isResponseMeasured) {
       // An inverter may take longer to start than to change its power.
       boolean mayShorten = isStepIsolated && (!isResponseMeasured || isStandby(stepWatts));
+      // A meter that hid the response for long would show the same again as a ramp.
+      long elapsedSeconds = lastSecond - firstChangeSecond;
+      long hiddenSeconds =
+          Math.min(computeHiddenSeconds(), Math.max(0, elapsedSeconds - STEP_METER_RUN_LENGTH));
       responseSeconds =
           Math.clamp(
-              lastSecond - firstChangeSecond + TOLERANCE_SECONDS,
+              elapsedSeconds - hiddenSeconds + TOLERANCE_SECONDS,
               mayShorten ? TOLERANCE_SECONDS : responseSeconds,
               MAX_RESPONSE_SECONDS);
       isResponseMeasured = true;
@@ -401,7 +415,7 @@ final class ResponseMonitor extends FailureDetector {
   /** Replaces the range once the response to the commands before the next one has ended. */
   private void narrowRange(int previousJoules) {
     // A home's power is only assumed until then, and may have changed while its battery was held.
-    boolean mayServeHome = !isHeld && (commandWatts != 0 || !hasHomePower);
+    boolean mayServeHome = !isHeld && (commandWatts != 0 || !hasHomeEvidence);
     boolean isNearRange =
         Math.max((long) maxCommandWatts - outputWatts, (long) outputWatts - minCommandWatts)
             < getMinStepWatts();
@@ -485,14 +499,15 @@ final class ResponseMonitor extends FailureDetector {
 
   private void updateHome() {
     boolean isPrecise = stepJoules == 0 || runLength >= STEP_METER_RUN_LENGTH;
-    if (!isPrecise && !hasHomePower) {
-      hasHomePower = !hasOutput;
-    } else if (stepJoules == 0 && !hasHomePower) {
+    if (isPrecise && stepJoules != 0) {
+      homeWatts = getMiddleWatts();
+    } else if (hasHomePower) {
+      homeWatts = correctWatts(homeWatts);
+    } else if (isPrecise) {
       homeWatts = lastJoules;
-    } else {
-      homeWatts = isPrecise && stepJoules != 0 ? getMiddleWatts() : correctWatts(homeWatts);
     }
     hasHomePower |= isPrecise;
+    hasHomeEvidence = hasHomePower || !hasOutput;
     commandWatts = isStandby(homeWatts) ? 0 : homeWatts;
     minCommandWatts = commandWatts;
     maxCommandWatts = commandWatts;

@@ -72,6 +72,13 @@ public final class Inverter {
     uncountedJoules = meterStepJoules > 1 ? random.nextInt(meterStepJoules) : 0;
   }
 
+  /** Makes the inverter start at the output that it has after following {@code watts} for long. */
+  public void settleAt(int watts) {
+    newestCommandWatts = watts;
+    effectiveCommandWatts = watts;
+    outputWatts = computeTargetWatts();
+  }
+
   /** Adds energy to the meter's counter, and returns by how much its whole steps have changed. */
   public int countEnergy(int joules) {
     long totalJoules = uncountedJoules + joules;

@@ -70,6 +70,10 @@ final class SimulatedBattery implements BatteryDevice {
     RandomGenerator random = thread.createBatteryRandom(row);
     inverter = new Inverter(thread.conditions.batteryModel(), enrolment, random);
     household = thread.conditions.hasHouseholds() ? new Household(random) : null;
+    if (household != null) {
+      // A battery has served its home since before it connects.
+      inverter.settleAt(household.advanceTime(0));
+    }
   }
 
   /** Holds back readings from now until the battery is next attached. */

@@ -44,17 +44,20 @@ public record RegionOutput(
    * A battery's home power is its output when it was last released.
    *
    * @param releasedWatts the home powers of the released batteries, and the output of failed ones
-   * @param heldCount the batteries that are held, or whose home power is unknown
+   * @param heldCount the batteries that are held
+   * @param unknownCount the released batteries whose home power is unknown
    * @param knownWatts the sum of all known home powers, of held and released batteries
    * @param knownCount the batteries in that sum
    */
-  public record Homes(long releasedWatts, int heldCount, long knownWatts, int knownCount) {
-    static final Homes ZERO = new Homes(0, 0, 0, 0);
+  public record Homes(
+      long releasedWatts, int heldCount, int unknownCount, long knownWatts, int knownCount) {
+    static final Homes ZERO = new Homes(0, 0, 0, 0, 0);
 
     Homes add(Homes other, int sign) {
       return new Homes(
           releasedWatts + sign * other.releasedWatts,
           heldCount + sign * other.heldCount,
+          unknownCount + sign * other.unknownCount,
           knownWatts + sign * other.knownWatts,
           knownCount + sign * other.knownCount);
     }

@@ -53,8 +53,8 @@ final class OverloadTest {
   void queueingDuringBurstsLengthensNoLaterWindow() {
     var large = new DeliveryCluster(1, 1000, 20);
     large.runForMillis(15_000);
-    large.gateways.getFirst().bottleneckNanos = 60_000;
-    for (int watts = 1; watts <= 8; watts++) {
+    large.gateways.getFirst().bottleneckNanos = 20_000;
+    for (int watts = 1; watts <= 16; watts++) {
       large.submitInstruction(0, watts);
       large.runForMillis(400);
     }
@@ -65,7 +65,7 @@ final class OverloadTest {
 
     long waitMillis = large.awaitAcknowledgement(large.submitInstruction(0, 200));
 
-    // Without any queueing, a round trip of 40 ms has a window of 55 ms.
+    // Without any queueing, a round trip of 40 ms has a window of 52 to 55 ms.
     assertTrue(waitMillis > 40 && waitMillis <= 60, "waitMillis=" + waitMillis);
   }
 

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * subscribe and publish on separate connections. Commands go to the latest subscriber.
  */
 final class Device {
-  static final int PREFETCH_SLOT_COUNT = 64;
-
   final int index;
   final Identity identity;
   final boolean isHub;
@@ -40,9 +38,6 @@ final class Device {
 
   private @Nullable DeviceConnection subscriber;
   private int sessionCount;
-
-  @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
-  private long prefetchSum;
 
   Device(Gateway gateway, int index, Identity identity) {
     this.gateway = gateway;
@@ -74,17 +69,10 @@ final class Device {
    * Prefetches the sessions from {@code firstSlot} on, since a hub usually reports them in order.
    */
   void prefetchSlots(int firstSlot) {
-    int endSlot = Math.min(firstSlot + PREFETCH_SLOT_COUNT, sessions.length);
-    long sum = 0;
-    for (int slot = firstSlot; slot < endSlot; slot++) {
-      BatterySession session = sessions[slot];
-      sum += session == null ? 0 : SessionPrefetcher.prefetchFields(session);
-    }
-    for (int slot = firstSlot; slot < endSlot; slot++) {
-      BatterySession session = sessions[slot];
-      sum += session == null ? 0 : SessionPrefetcher.prefetchParts(session);
-    }
-    prefetchSum = sum;
+    SessionPrefetcher.prefetchSessions(
+        sessions,
+        Math.min(SessionPrefetcher.BATCH_SESSION_COUNT, sessions.length - firstSlot),
+        position -> firstSlot + position);
   }
 
   private boolean isAttaching(int slot) {

@@ -44,6 +44,15 @@ final class ReadingSubmitter implements UploadListener {
 
   private static final int MAX_ACKNOWLEDGEMENT_AGE_MILLIS = 1550;
 
+  /** From a reading's commit to that of the battery's next one, with a margin for jitter. */
+  private static final int NEXT_COMMIT_MILLIS = 1030;
+
+  /**
+   * A PUBACK waits up to this age if it can then share a write with the next one. The protocol
+   * allows every battery's to wait for 1,900 ms.
+   */
+  private static final int MAX_PAIRED_AGE_MILLIS = 1860;
+
   /**
    * A battery that accepts batched PUBACKs waits this much longer. Three then share a write, which
    * leaves half of the 6 s after which it changes gateway.
@@ -427,11 +436,16 @@ final class ReadingSubmitter implements UploadListener {
     long nowMillis = gateway.getTickJournalTimeMillis();
     long elapsedSeconds = (nowMillis / 1000 - (token >>> SECOND_SHIFT)) & SECOND_MASK;
     long ageMillis = Math.max(0, (elapsedSeconds - 1) * 1000 + nowMillis % 1000);
-    return MIN_ACKNOWLEDGEMENT_AGE_MILLIS
-        + Math.floorMod(
-            connection.id, MAX_ACKNOWLEDGEMENT_AGE_MILLIS - MIN_ACKNOWLEDGEMENT_AGE_MILLIS)
-        + (connection.acceptsBatchedAcknowledgements ? BATCHING_DELAY_MILLIS : 0)
-        - ageMillis;
+    long minAgeMillis = MIN_ACKNOWLEDGEMENT_AGE_MILLIS;
+    long maxAgeMillis = MAX_ACKNOWLEDGEMENT_AGE_MILLIS;
+    if (connection.acceptsBatchedAcknowledgements) {
+      minAgeMillis += BATCHING_DELAY_MILLIS;
+      maxAgeMillis += BATCHING_DELAY_MILLIS;
+    } else if (ageMillis + NEXT_COMMIT_MILLIS < MAX_PAIRED_AGE_MILLIS) {
+      minAgeMillis = ageMillis + NEXT_COMMIT_MILLIS;
+      maxAgeMillis = MAX_PAIRED_AGE_MILLIS;
+    }
+    return minAgeMillis + Math.floorMod(connection.id, maxAgeMillis - minAgeMillis) - ageMillis;
   }
 
   private DeviceConnection getSource() {

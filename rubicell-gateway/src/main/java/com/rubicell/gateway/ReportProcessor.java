@@ -1,6 +1,7 @@
 package com.rubicell.gateway;
 
 import com.rubicell.gateway.delivery.BatterySession;
+import com.rubicell.gateway.delivery.SessionPrefetcher;
 import com.rubicell.metering.ReadingColumns;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
@@ -78,7 +79,7 @@ final class ReportProcessor implements ReportHandler {
       int stateOfChargeWattHours,
       StatusExtension extension) {
     workCount++;
-    if (slot % Device.PREFETCH_SLOT_COUNT == 0 && getSource().getDevice().isHub) {
+    if (slot % SessionPrefetcher.BATCH_SESSION_COUNT == 0 && getSource().getDevice().isHub) {
       getSource().getDevice().prefetchSlots(slot);
     }
     BatterySession session = findSession(slot);

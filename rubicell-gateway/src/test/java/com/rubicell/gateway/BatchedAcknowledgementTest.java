@@ -41,6 +41,20 @@ class BatchedAcknowledgementTest {
   }
 
   @Test
+  void pairsTheAcknowledgementsOfEarlyReportsWithoutTheFeature() {
+    phaseMillis = 600;
+    assertEquals(List.of(0, 2, 0, 2, 0), sendReports(CONTINUATION_FEATURE, 5));
+  }
+
+  @Test
+  void acknowledgesWithin1900MillisecondsWithoutTheFeature() {
+    phaseMillis = 600;
+    sendReports(CONTINUATION_FEATURE, 1);
+    fixture.simulation.runFor(Duration.ofMillis(300));
+    assertEquals(1, takeAcknowledgements());
+  }
+
+  @Test
   void releasesHeldAcknowledgementsWhenTheGatewayIsCutOff() {
     assertEquals(List.of(0), sendReports(BATCHED_ACKNOWLEDGEMENT_FEATURE, 1));
     fixture.simulation.getNetwork().isolateNodes(List.of(GatewayFixture.GATEWAY));

@@ -33,10 +33,14 @@ public final class ReadingUploader {
   private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
-   * Live readings leave at multiples of this journal time, so that a leader appends those of all
-   * gateways as one batch. A larger batch has denser battery indexes, and so fewer bytes a reading.
+   * Live readings leave at the same journal times in each second, so that a leader appends those of
+   * all gateways as one batch. A larger batch has denser battery indexes, and so fewer bytes a
+   * reading.
    */
-  private static final int LIVE_INTERVAL_MILLIS = 400;
+  private static final int LIVE_INTERVAL_MILLIS = 500;
+
+  /** The second upload of each second is then committed just before the PUBACKs that are due. */
+  private static final int LIVE_PHASE_MILLIS = 200;
 
   /**
    * 3 s: far beyond a failover, and early enough for a client's next report to be answered before
@@ -201,7 +205,8 @@ public final class ReadingUploader {
     long delayMillis =
         LIVE_INTERVAL_MILLIS * 5L / 4
             - Math.floorMod(
-                enrolment.getJournalTimeMillis() + LIVE_INTERVAL_MILLIS / 4, LIVE_INTERVAL_MILLIS);
+                enrolment.getJournalTimeMillis() - LIVE_PHASE_MILLIS + LIVE_INTERVAL_MILLIS / 4,
+                LIVE_INTERVAL_MILLIS);
     environment.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::sendLiveReadings);
   }
 

@@ -139,7 +139,7 @@ final class EpollStream implements ByteStream {
     try {
       return Objects.requireNonNull(tls)
           .decryptBytes(sourceAddress, length, targetAddress, length + TlsSession.MAX_RECORD_BYTES);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | Error e) {
       getReceiver().handleFailure(e);
       return 0;
     }

@@ -44,8 +44,10 @@ return waitForElement(target).then(async (element) => {
 });
 """
 OVERVIEW_TIMING_SCRIPT = """
-const entries = performance.getEntriesByType('resource').filter((e) => e.name.includes('overview'));
+const {fetchJson} = await import('/api.js');
 performance.clearResourceTimings();
+for (let i = 0; i < 10; i++) await fetchJson('/overview');
+const entries = performance.getEntriesByType('resource').filter((e) => e.name.endsWith('/overview'));
 const durations = entries.map((e) => Math.round(e.duration)).sort((a, b) => a - b);
 return {overview_p50_ms: durations[durations.length >> 1], overview_max_ms: durations.at(-1),
         overview_bytes: entries.at(-1).decodedBodySize};

@@ -98,7 +98,7 @@ paths:
                   events:
                     type: array
                     items:
-                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/UnsentEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}, {$ref: "#/components/schemas/RestrictionEvent"}]
+                      oneOf: [{$ref: "#/components/schemas/OutcomeEvent"}, {$ref: "#/components/schemas/StatementEvent"}, {$ref: "#/components/schemas/DisplacedEvent"}, {$ref: "#/components/schemas/AtRiskEvent"}, {$ref: "#/components/schemas/UnsentEvent"}, {$ref: "#/components/schemas/SealIncompleteEvent"}, {$ref: "#/components/schemas/RestrictionEvent"}, {$ref: "#/components/schemas/DeclarationsEvent"}]
         "410": {$ref: "#/components/responses/Problem", description: "Some events after that position are no longer retained, or a restore may have lost events."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
@@ -134,6 +134,43 @@ paths:
         "200":
           description: The schedule.
           content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/telemetry:
+    get:
+      operationId: streamTelemetry
+      summary: Each region's power and stored energy once a second, as server-sent events
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: regions, in: query, description: Ids with commas between them. The default is all., schema: {type: string}}
+        - {name: after, in: query, description: "A sample's id, to resume after it on any api node. Nodes keep 10 minutes. The header Last-Event-ID overrides it. Without either, the stream begins with the next sample.", schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        "200":
+          description: The data of each event is a TelemetrySample. The stream ends after 5 s without one.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/declarations:
+    get:
+      operationId: listDeclarations
+      summary: Each region's baseline and sustainable limits for the next 96 half hours
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: regions, in: query, description: Ids with commas between them. The default is all., schema: {type: string}}
+      responses:
+        "200":
+          description: The declarations.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Declarations"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/declarations.csv:
+    get:
+      operationId: listDeclarationsAsCsv
+      summary: The declarations, with a row for each region and half hour
+      x-roles: [operator, administrator, viewer, auditor]
+      parameters:
+        - {name: regions, in: query, description: Ids with commas between them. The default is all., schema: {type: string}}
+      responses:
+        "200":
+          description: The columns are region_id, start_at, end_at, baseline_w, export_limit_w, import_limit_w and computed_at.
+          content: {text/csv: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/batteries:
     get:
@@ -1030,6 +1067,54 @@ components:
         first_period: {type: integer, format: int64}
         last_period: {type: integer, format: int64}
         missing_shards: {type: array, items: {type: integer}}
+    DeclarationsEvent:
+      type: object
+      description: The declarations of these regions have changed for some half hours from start_at until end_at.
+      required: [event, index, time, start_at, end_at, regions]
+      properties:
+        event: {enum: [declarations_changed]}
+        index: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        start_at: {type: string, format: date-time}
+        end_at: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    Declarations:
+      type: object
+      required: [start_at, interval_s, regions]
+      properties:
+        start_at: {type: string, format: date-time, description: The start of the first half hour.}
+        interval_s: {type: integer}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionDeclaration"}}
+    RegionDeclaration:
+      type: object
+      description: Each array has a value for each half hour. The limits are magnitudes.
+      required: [region_id, computed_at, baseline_w, export_limit_w, import_limit_w]
+      properties:
+        region_id: {$ref: "#/components/schemas/Id"}
+        computed_at: {type: string, format: date-time}
+        baseline_w: {type: array, items: {type: integer, format: int64}}
+        export_limit_w: {type: array, items: {type: integer, format: int64}}
+        import_limit_w: {type: array, items: {type: integer, format: int64}}
+    TelemetrySample:
+      type: object
+      required: [id, time, regions]
+      properties:
+        id: {type: integer, format: int64, description: The Unix second of time.}
+        time: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionSample"}}
+    RegionSample:
+      type: object
+      description: If reporting_count is 0, it has no metered_w, stored_wh or age_ms.
+      required: [region_id, instruction_index, instructed_w, battery_count, reporting_count]
+      properties:
+        region_id: {$ref: "#/components/schemas/Id"}
+        instruction_index: {type: integer, format: int64, description: "The instruction in force, or 0."}
+        instructed_w: {type: integer, format: int64}
+        battery_count: {type: integer}
+        reporting_count: {type: integer, description: The batteries that the sums cover.}
+        metered_w: {type: integer, format: int64}
+        stored_wh: {type: integer, format: int64}
+        age_ms: {type: integer, description: The mean time since their readings reached the cluster.}
     RestrictionEvent:
       type: object
       required: [event, index, time, restriction_count, restrictions]

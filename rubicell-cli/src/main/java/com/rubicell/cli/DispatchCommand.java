@@ -36,7 +36,9 @@ import picocli.CommandLine.Parameters;
       DispatchCommand.Status.class,
       DispatchCommand.Schedule.class,
       DispatchCommand.Regions.class,
-      DispatchCommand.Events.class
+      DispatchCommand.Events.class,
+      TelemetryCommand.class,
+      DeclarationsCommand.class
     })
 public final class DispatchCommand {
   private DispatchCommand() {}

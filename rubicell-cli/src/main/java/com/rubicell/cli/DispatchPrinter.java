@@ -81,6 +81,14 @@ final class DispatchPrinter {
                   + event.get("restriction_count")
                   + ", starting with "
                   + event.path("restrictions").path(0).path("restriction_id").asText());
+      case "declarations_changed" ->
+          System.out.println(
+              "declarations changed from "
+                  + event.path("start_at").asText()
+                  + " until "
+                  + event.path("end_at").asText()
+                  + " in "
+                  + joinTexts(event.path("regions")));
       case "statement" ->
           System.out.println(
               "statement of period "

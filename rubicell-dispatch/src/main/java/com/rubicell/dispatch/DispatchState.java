@@ -12,6 +12,7 @@ import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.dispatch.market.MarketLedger;
 import com.rubicell.dispatch.market.MeterCorrectionLedger;
 import com.rubicell.dispatch.query.EventStore;
+import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.IdTable;
 import com.rubicell.dispatch.request.ScheduleChange;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
@@ -20,7 +21,9 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.dispatch.split.ChargeLedger;
 import com.rubicell.dispatch.split.WearLedger;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportEnd;
@@ -56,6 +59,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
       new RestrictionLedger(fleet, RestrictionLedger.Snapshot.EMPTY);
   private DeferredRisks deferredRisks = new DeferredRisks(List.of());
   private MarketLedger market;
+  private long declarationsUntilMillis;
   private MeterCorrectionLedger meterCorrections;
 
   record Snapshot(
@@ -71,6 +75,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
       @Since(6) List<MeterCorrectionLedger.Correction> meterCorrections,
       @Since(6) List<ChargeLedger.RegionEstimate> charges,
       @Since(6) List<DeferredRisks.Cause> deferredRisks,
+      @Since(6) long declarationsUntilMillis,
       @Since(6) RestrictionLedger.Snapshot restrictions) {}
 
   public DispatchState(ClusterSettings settings) {
@@ -96,6 +101,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
         meterCorrections.captureSnapshot(),
         charges.captureSnapshot(),
         deferredRisks.captureSnapshot(),
+        declarationsUntilMillis,
         restrictions.captureSnapshot());
   }
 
@@ -126,6 +132,7 @@ public final class DispatchState implements DeliveryHost, SealContext {
     wear = new WearLedger(snapshot.wear());
     charges = new ChargeLedger(snapshot.charges());
     deferredRisks = new DeferredRisks(snapshot.deferredRisks());
+    declarationsUntilMillis = snapshot.declarationsUntilMillis();
   }
 
   /** Makes room in the snapshot if the applied {@code entry} changed the size of the fleet. */
@@ -157,6 +164,21 @@ public final class DispatchState implements DeliveryHost, SealContext {
   void applyRatingChange(long timeMillis, RatingChange change) {
     ratingHistory.recordChange(timeMillis, change, index -> fleet.getBattery(index).rating());
     fleet.applyRatingChange(change);
+  }
+
+  void applyDeclarationChange(EntryHeader header, DeclarationChange change) {
+    declarationsUntilMillis = change.untilMillis();
+    if (change.regionBitmap().length > 0) {
+      events.addEvent(
+          header.index(),
+          header.timeMillis(),
+          new DispatchEvent.DeclarationsChanged(change.regionBitmap(), change.span()));
+    }
+  }
+
+  /** See {@link DeclarationChange}. */
+  public long getDeclarationsUntilMillis() {
+    return declarationsUntilMillis;
   }
 
   public Fleet getFleet() {

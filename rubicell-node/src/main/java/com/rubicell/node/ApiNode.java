@@ -5,8 +5,10 @@ import com.rubicell.api.ApiServer;
 import com.rubicell.api.ApiWarmUp;
 import com.rubicell.api.DispatchAccess;
 import com.rubicell.api.RenewalServer;
+import com.rubicell.api.TelemetryHistory;
 import com.rubicell.api.console.ConsoleServer;
 import com.rubicell.api.route.AdministrationRoutes;
+import com.rubicell.api.route.DeclarationRoutes;
 import com.rubicell.api.route.FleetRoutes;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.MarketRoutes;
@@ -14,6 +16,7 @@ import com.rubicell.api.route.MeterCorrectionRoutes;
 import com.rubicell.api.route.RestrictionRoutes;
 import com.rubicell.api.route.RulesetRoutes;
 import com.rubicell.api.route.StatementRoutes;
+import com.rubicell.api.route.TelemetryRoutes;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.RevocationFollower;
@@ -55,6 +58,8 @@ public final class ApiNode {
     var access = new DispatchAccess(environment, client);
     var instructionRoutes = new InstructionRoutes(context, client, access);
     var statementRoutes = new StatementRoutes(context);
+    var telemetry = new TelemetryHistory(environment, client);
+    var telemetryRoutes = new TelemetryRoutes(telemetry);
 
     CompletableFuture<Void> warmUp =
         NodeMain.sharesFewCores(context)
@@ -64,6 +69,7 @@ public final class ApiNode {
     var console = new ConsoleServer(context, revocations::isCurrent);
     console.start(
         client,
+        telemetry,
         instructionRoutes,
         statementRoutes,
         NodeProcesses.createJavaCommand(REPLAY_JVM_OPTIONS, ExplanationWorker.class.getName()));
@@ -75,6 +81,8 @@ public final class ApiNode {
               console.registerLinkRoute(router);
               instructionRoutes.register(router);
               new FleetRoutes(access).register(router);
+              telemetryRoutes.register(router);
+              new DeclarationRoutes(access).register(router);
               new RestrictionRoutes(access).register(router);
               AdministrationRoutes.register(router, access, context);
               statementRoutes.register(router);

@@ -238,11 +238,15 @@ final class ConsoleLabelsTest {
             const notices = after < 4500 && after + 1000 >= 4500 ? [createNotice(4500, 'in-gap')] : [];
             return Response.json(createPage(after + 1, after + 1000, notices));
           }
-          const response = await originalFetch(path, options);
-          if (!path.startsWith('/overview')) return response;
-          const body = await response.json();
-          Object.assign(body.status, createPage(5000, 5099, [createNotice(5050, 'in-sample')]));
-          return Response.json(body);
+          return originalFetch(path, options);
+        };
+        const parseJson = JSON.parse;
+        JSON.parse = text => {
+          const body = parseJson(text);
+          if (body?.status?.event_range) {
+            Object.assign(body.status, createPage(5000, 5099, [createNotice(5050, 'in-sample')]));
+          }
+          return body;
         };
         """);
 

@@ -93,7 +93,14 @@ final class OpenApiDocument {
   private void assertValidContent(JsonNode holder, JsonNode body) {
     JsonNode resolved =
         holder.has("$ref") ? document.at(holder.get("$ref").asText().substring(1)) : holder;
-    ObjectNode schema = resolved.get("content").elements().next().get("schema").deepCopy();
+    assertValid(resolved.get("content").elements().next().get("schema").deepCopy(), body);
+  }
+
+  void assertValidSchema(String name, JsonNode body) {
+    assertValid(document.at("/components/schemas/" + name).deepCopy(), body);
+  }
+
+  private void assertValid(ObjectNode schema, JsonNode body) {
     schema.set("components", document.get("components"));
     assertEquals(
         Set.of(),

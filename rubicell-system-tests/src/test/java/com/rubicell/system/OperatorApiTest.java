@@ -530,7 +530,9 @@ class OperatorApiTest {
       try (var client = new RetryingApiClient(cluster, issueCredentials(role))) {
         for (var operation : document.getRolesByOperation().entrySet()) {
           String[] methodAndPath = operation.getKey().replaceAll("\\{\\w+}", "0").split(" ", 2);
-          int status = client.send(methodAndPath[0], methodAndPath[1], "", new byte[0]).status();
+          // A stream's body has no end.
+          String method = methodAndPath[1].equals("/v1/telemetry") ? "HEAD" : methodAndPath[0];
+          int status = client.send(method, methodAndPath[1], "", new byte[0]).status();
           assertEquals(
               !operation.getValue().contains(role.getLabel()),
               status == 403,

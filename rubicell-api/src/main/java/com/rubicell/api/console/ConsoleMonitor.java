@@ -1,5 +1,6 @@
 package com.rubicell.api.console;
 
+import com.rubicell.api.TelemetryHistory;
 import com.rubicell.api.route.RecentIdConflicts;
 import com.rubicell.api.route.RecentIdConflicts.Conflict;
 import com.rubicell.configuration.Topology;
@@ -9,6 +10,8 @@ import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionSchedule;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.TelemetrySample;
+import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
@@ -21,6 +24,7 @@ import com.rubicell.transport.StatusMessages.StatusReport;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +40,7 @@ import java.util.stream.LongStream;
  * #estimateJournalTimeMillis} may be called from outside the node thread.
  */
 public final class ConsoleMonitor {
-  static final int HISTORY_SECONDS = 600;
+  private static final int LINGER_SECONDS = 600;
 
   /** The duration for which the reported capacity can be sustained. */
   static final int CAPACITY_DURATION_SECONDS = 1800;
@@ -45,7 +49,10 @@ public final class ConsoleMonitor {
   private static final int EVENT_COUNT = 100;
   private static final int REPORT_TIMEOUT_TICKS = 3;
 
-  /** A fleet query visits every battery on the leader, so a larger fleet is sampled less often. */
+  /**
+   * A fleet query visits every battery on the leader, so a larger fleet's counts are sampled less
+   * often.
+   */
   private static final int BATTERIES_PER_TICK = 250_000;
 
   /** With two days of half-hour bookings, these take under 2% of the leader's time for queries. */
@@ -87,7 +94,7 @@ public final class ConsoleMonitor {
       return new Sample(
           timeMillis,
           hasQuorum,
-          fleet,
+          Optional.empty(),
           Optional.empty(),
           Map.of(),
           topology,
@@ -102,6 +109,8 @@ public final class ConsoleMonitor {
   private final NodeContext node;
   private final Environment environment;
   private final DispatchClient client;
+  private final TelemetryHistory telemetry;
+  private final Runnable sampleListener;
   private final Timer acknowledgementTimer;
   private final RecentIdConflicts idConflicts;
   private final Map<NodeId, ConflictReport> conflictReports = new TreeMap<>();
@@ -113,6 +122,7 @@ public final class ConsoleMonitor {
   private Optional<FleetStatus> fleet = Optional.empty();
   private Optional<Events> events = Optional.empty();
   private long activeTickCount;
+  private long publicationNanos;
   private volatile long samplingDeadlineNanos = System.nanoTime();
   private volatile long journalOffsetMillis;
   private volatile List<Sample> publishedSamples = List.of();
@@ -120,9 +130,14 @@ public final class ConsoleMonitor {
   ConsoleMonitor(
       NodeContext node,
       DispatchClient client,
+      TelemetryHistory telemetry,
+      Runnable sampleListener,
       Timer acknowledgementTimer,
       RecentIdConflicts idConflicts) {
     this.idConflicts = idConflicts;
+    this.telemetry = telemetry;
+    this.sampleListener = sampleListener;
+    telemetry.addListener(this::handleTelemetry);
     this.node = node;
     this.environment = node.getEnvironment();
     this.client = client;
@@ -140,9 +155,9 @@ public final class ConsoleMonitor {
     environment.scheduleRepeating(TICK_NANOS, this::handleTick);
   }
 
-  /** Returns the samples, oldest first, and keeps sampling for {@link #HISTORY_SECONDS} more. */
+  /** Returns the samples, oldest first, and keeps sampling for {@link #LINGER_SECONDS} more. */
   List<Sample> pollSamples() {
-    samplingDeadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(HISTORY_SECONDS);
+    samplingDeadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(LINGER_SECONDS);
     return publishedSamples;
   }
 
@@ -159,10 +174,34 @@ public final class ConsoleMonitor {
       return;
     }
     sendProbes();
-    // The first probes may have to open links, so their answers get a whole tick.
-    if (activeTickCount++ > 0) {
-      environment.schedule(TICK_NANOS / 4, this::publishSample);
+    if (activeTickCount++ > 0
+        && environment.getMonotonicNanos() - publicationNanos > TICK_NANOS + TICK_NANOS / 8) {
+      publishSample();
     }
+  }
+
+  /**
+   * Each sample of the leader is shown at once. The first probes may have to open links, though.
+   */
+  private void handleTelemetry() {
+    if (activeTickCount > 1) {
+      publishSample();
+    }
+  }
+
+  private FleetStatus applyTelemetry(FleetStatus status) {
+    List<RegionSample> samples =
+        telemetry
+            .findLatest()
+            .filter(sample -> sample.timeMillis() >= status.timeMillis())
+            .map(TelemetrySample::regions)
+            .orElse(List.of());
+    List<RegionStatus> regions = new ArrayList<>(status.regions());
+    for (int i = 0; i < Math.min(regions.size(), samples.size()); i++) {
+      regions.set(i, regions.get(i).withSample(samples.get(i)));
+    }
+    return new FleetStatus(
+        status.index(), status.timeMillis(), status.shardCount(), status.lastSealNumber(), regions);
   }
 
   private void discardSamples() {
@@ -235,12 +274,11 @@ public final class ConsoleMonitor {
       nodes.put(peer, Optional.ofNullable(reports.get(peer)).map(ReceivedReport::report));
     }
     long timeMillis = environment.getWallClockMillis();
-    // The chart needs ascending times, also after a backward step of the clock.
-    history.removeIf(sample -> sample.timeMillis() >= timeMillis);
+
     if (!history.isEmpty()) {
       history.add(history.removeLast().removeDetails());
     }
-    if (history.size() == HISTORY_SECONDS) {
+    if (history.size() > ConsoleOverview.LATENCY_WINDOW_SAMPLES) {
       history.removeFirst();
     }
     boolean hasQuorum = client.hasQuorum();
@@ -248,7 +286,7 @@ public final class ConsoleMonitor {
         new Sample(
             timeMillis,
             hasQuorum,
-            fleet.filter(_ -> hasQuorum),
+            fleet.filter(_ -> hasQuorum).map(this::applyTelemetry),
             events.filter(_ -> hasQuorum),
             hasQuorum ? new TreeMap<>(schedules) : Map.of(),
             node.getConfiguration().getTopology(),
@@ -258,6 +296,8 @@ public final class ConsoleMonitor {
                 .flatMap(report -> report.conflicts().stream())
                 .toList()));
     publishedSamples = List.copyOf(history);
+    publicationNanos = environment.getMonotonicNanos();
+    sampleListener.run();
   }
 
   private LatencyReport createLatencyReport() {

@@ -12,27 +12,34 @@ import com.rubicell.api.route.ScheduleFormatter;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.DispatchReply.Events;
-import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
+import com.rubicell.dispatch.request.TelemetrySample;
+import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** Writes the control room's data as JSON, whose size does not depend on the battery count. */
 final class ConsoleOverview {
-  private static final int LATENCY_WINDOW_SAMPLES = 60;
+  static final int LATENCY_WINDOW_SAMPLES = 60;
 
-  /** The chart has a gap between samples that are further apart, as after a pause of this node. */
+  /** The chart has a gap between samples that are further apart, as after a loss of quorum. */
   private static final int MAX_INTERPOLATION_MILLIS = 3000;
 
   private ConsoleOverview() {}
 
   /** The history is that of {@code regionId} or, without one, of the fleet. */
-  static ObjectNode formatOverview(List<Sample> samples, Optional<String> regionId, Instant now) {
+  static ObjectNode formatOverview(
+      List<Sample> samples,
+      Collection<TelemetrySample> telemetry,
+      Optional<String> regionId,
+      Instant now) {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("now_ms", now.toEpochMilli());
     if (samples.isEmpty()) {
       return json;
@@ -76,7 +83,7 @@ final class ConsoleOverview {
               optionalReport.ifPresent(
                   report -> report.unreachableReplicas().forEach(unreachableReplicas::add));
             });
-    status.set("history", formatHistory(samples, regionId));
+    status.set("history", formatHistory(telemetry, regionId, latest.hasQuorum()));
     ArrayNode latency = status.putArray("latency");
     countAcknowledgements(samples)
         .forEach(
@@ -89,40 +96,48 @@ final class ConsoleOverview {
   }
 
   /** Returns the columns Unix seconds, instructed watts and metered watts. Null marks a gap. */
-  private static ArrayNode formatHistory(List<Sample> samples, Optional<String> regionId) {
+  private static ArrayNode formatHistory(
+      Collection<TelemetrySample> samples, Optional<String> regionId, boolean hasQuorum) {
     ArrayNode columns = JsonNodeFactory.instance.arrayNode();
     ArrayNode seconds = columns.addArray();
     ArrayNode instructedWatts = columns.addArray();
     ArrayNode meteredWatts = columns.addArray();
-    long previousMillis = samples.getFirst().timeMillis();
-    for (Sample sample : samples) {
-      if (sample.timeMillis() - previousMillis > MAX_INTERPOLATION_MILLIS) {
-        seconds.add((previousMillis + sample.timeMillis()) / 2000.0);
-        instructedWatts.addNull();
-        meteredWatts.addNull();
+    LongConsumer gapAdder =
+        timeMillis -> {
+          seconds.add(timeMillis / 1000.0);
+          instructedWatts.addNull();
+          meteredWatts.addNull();
+        };
+    long previousMillis = 0;
+    for (TelemetrySample sample : samples) {
+      if (previousMillis > 0 && sample.timeMillis() - previousMillis > MAX_INTERPOLATION_MILLIS) {
+        gapAdder.accept((previousMillis + sample.timeMillis()) / 2);
       }
       previousMillis = sample.timeMillis();
-      List<RegionStatus> regions =
-          sample.fleet().stream()
-              .flatMap(fleet -> fleet.regions().stream())
-              .filter(region -> regionId.isEmpty() || regionId.get().equals(region.regionId()))
-              .toList();
+      int regionIndex = regionId.map(sample.regionIds()::indexOf).orElse(0);
+      List<RegionSample> regions =
+          regionId.isEmpty()
+              ? sample.regions()
+              : regionIndex < 0 ? List.of() : List.of(sample.regions().get(regionIndex));
       seconds.add(sample.timeMillis() / 1000.0);
       instructedWatts.add(
-          regions.stream().map(RegionStatus::instructedWatts).reduce(Long::sum).orElse(null));
+          regions.isEmpty()
+              ? null
+              : Long.valueOf(regions.stream().mapToLong(RegionSample::instructedWatts).sum()));
       meteredWatts.add(
-          regions.stream()
-              .filter(region -> region.reportingCount() > 0)
-              .map(RegionStatus::meteredWatts)
-              .reduce(Long::sum)
-              .orElse(null));
+          regions.stream().anyMatch(region -> region.reportingCount() > 0)
+              ? Long.valueOf(regions.stream().mapToLong(RegionSample::meteredWatts).sum())
+              : null);
+    }
+    if (!hasQuorum && previousMillis > 0) {
+      gapAdder.accept(previousMillis + 1000);
     }
     return columns;
   }
 
   /**
-   * Lists each event but a statement or a restriction in {@code outcomes} or {@code notices},
-   * newest first.
+   * Lists each event but a statement, a restriction or a declaration in {@code outcomes} or {@code
+   * notices}, newest first.
    */
   static ObjectNode formatEvents(Events reply) {
     ObjectNode page = JsonNodeFactory.instance.objectNode();
@@ -150,7 +165,7 @@ final class ConsoleOverview {
             notices.add(json);
         case DispatchEvent.RestrictionsChanged _, DispatchEvent.BookingsAtRisk _ ->
             notices.addAll(ScheduleFormatter.formatBookingEvents(status, reply.ids()));
-        case DispatchEvent.StatementPublished _ -> {}
+        case DispatchEvent.StatementPublished _, DispatchEvent.DeclarationsChanged _ -> {}
       }
     }
     return page;

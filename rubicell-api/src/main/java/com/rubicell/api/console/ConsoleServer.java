@@ -1,12 +1,15 @@
 package com.rubicell.api.console;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.api.ApiException;
 import com.rubicell.api.ApiRequest;
 import com.rubicell.api.ApiRouter;
 import com.rubicell.api.CallerLimits;
 import com.rubicell.api.DispatchAccess;
+import com.rubicell.api.EventStream;
 import com.rubicell.api.HttpListeners;
+import com.rubicell.api.TelemetryHistory;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.RestrictionRoutes;
 import com.rubicell.api.route.RulesetRoutes;
@@ -36,6 +39,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The web console of an api node. It has its own port and HTTP thread, so the operator's port
@@ -47,7 +52,8 @@ public final class ConsoleServer {
   private static final int MAX_CEASE_BYTES = 64 << 10;
 
   /** These show a lost quorum, so they work without a leader however long it is missing. */
-  private static final Set<String> HEALTH_PATHS = Set.of("/session", "/overview");
+  private static final Set<String> HEALTH_PATHS =
+      Set.of("/session", "/overview", "/overview/stream");
 
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(
@@ -89,6 +95,7 @@ public final class ConsoleServer {
    */
   public void start(
       DispatchClient client,
+      TelemetryHistory telemetry,
       InstructionRoutes instructions,
       StatementRoutes statements,
       List<String> verifierCommand)
@@ -108,9 +115,15 @@ public final class ConsoleServer {
               limits.checkRequestRate(caller, routing, endpoint);
               return caller;
             });
+    var streams = new EventStream.Group();
     var monitor =
         new ConsoleMonitor(
-            node, client, instructions.getAcknowledgementTimer(), instructions.getIdConflicts());
+            node,
+            client,
+            telemetry,
+            streams::wakeStreams,
+            instructions.getAcknowledgementTimer(),
+            instructions.getIdConflicts());
     var explanations = new ConsoleExplanations(node, statements, verifierCommand);
     ConsoleAssets.register(router);
     login.registerSessionRoutes(router);
@@ -120,17 +133,25 @@ public final class ConsoleServer {
         router,
         "/explanations/:period/:revision?region&instruction&battery",
         explanations::sendExplanation);
+    Function<ApiRequest, ObjectNode> overviewSource =
+        request ->
+            ConsoleOverview.formatOverview(
+                    monitor.pollSamples(),
+                    telemetry.getSamples(),
+                    request.findParameter("region"),
+                    getCurrentTime())
+                .put("journal_time_ms", monitor.estimateJournalTimeMillis())
+                .put("period_s", node.getSettings().periodSeconds())
+                .put("hold_timeout_s", node.getSettings().holdTimeoutSeconds());
     router.addGet(
         "/overview?region",
         ApiRouter.READERS,
+        request -> request.sendJson(200, overviewSource.apply(request)));
+    router.addGet(
+        "/overview/stream?region",
+        ApiRouter.READERS,
         request ->
-            request.sendJson(
-                200,
-                ConsoleOverview.formatOverview(
-                        monitor.pollSamples(), request.findParameter("region"), getCurrentTime())
-                    .put("journal_time_ms", monitor.estimateJournalTimeMillis())
-                    .put("period_s", node.getSettings().periodSeconds())
-                    .put("hold_timeout_s", node.getSettings().holdTimeoutSeconds())));
+            streams.openStream(request, createEventSource(request, monitor, overviewSource)));
     var access = new DispatchAccess(node.getEnvironment(), client);
     new RulesetRoutes(access, node.getSettings().periodSeconds()).registerListing(router);
     new RestrictionRoutes(access).registerListing(router);
@@ -166,6 +187,23 @@ public final class ConsoleServer {
           request.response().headers().addAll(SECURITY_HEADERS);
           router.getRouter().handle(request);
         });
+  }
+
+  /** Gives an overview at once, and one for each later sample while the session lasts. */
+  private Supplier<Optional<EventStream.Event>> createEventSource(
+      ApiRequest request, ConsoleMonitor monitor, Function<ApiRequest, ObjectNode> overviewSource) {
+    long[] lastMillis = {-1};
+    return () -> {
+      login.authenticateCaller(request.getRouting());
+      List<ConsoleMonitor.Sample> samples = monitor.pollSamples();
+      long timeMillis = samples.isEmpty() ? 0 : samples.getLast().timeMillis();
+      if (timeMillis == lastMillis[0]) {
+        return Optional.empty();
+      }
+      lastMillis[0] = timeMillis;
+      return Optional.of(
+          new EventStream.Event(timeMillis, overviewSource.apply(request).toString()));
+    };
   }
 
   /** With its own certificate, a browser need not trust the cluster's authority for every site. */

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,6 +184,12 @@ public final class OutcomeFormatter {
       }
       // Only its booking events are listed.
       case DispatchEvent.BookingsAtRisk _ -> {}
+      case DispatchEvent.DeclarationsChanged change ->
+          ScheduleFormatter.putSpan(json.put("event", "declarations_changed"), change.span())
+              .set(
+                  "regions",
+                  ScheduleFormatter.formatRegions(
+                      BitSet.valueOf(change.regionBitmap()).stream().toArray(), reply.ids()));
       case DispatchEvent.RestrictionsChanged change ->
           RestrictionRoutes.putEvent(json, change, status.timeMillis());
       case DispatchEvent.InstructionsUnsent(var instructions) ->

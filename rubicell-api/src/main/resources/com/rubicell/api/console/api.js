@@ -1,6 +1,8 @@
 /** Requests to the api node that served the page. */
 
 const POLL_TIMEOUT_MILLIS = 5000;
+const RECONNECT_DELAY_MILLIS = 500;
+const DATA_PREFIX = "data: ";
 
 /** The `role:name` on the page. Tabs share one cookie, so another tab's login can change it. */
 let shownIdentity = "";
@@ -78,6 +80,74 @@ export function describeError(error) {
     return "the api node does not answer";
   }
   return error instanceof Error ? error.message : String(error);
+}
+
+/** Passes the events of a stream to a task, one at a time, and reconnects when it ends. */
+export class StreamFollower {
+  #controller = new AbortController();
+
+  /**
+   * @param {(data: any, signal: AbortSignal) => Promise<void>} task
+   * @param {(message: string) => void} errorHandler
+   */
+  constructor(task, errorHandler) {
+    this.task = task;
+    this.errorHandler = errorHandler;
+  }
+
+  /** Ends the current stream, so that its outdated events are not shown. @param {string} path */
+  async followStream(path) {
+    this.stopStream();
+    this.#controller = new AbortController();
+    const { signal } = this.#controller;
+    while (!signal.aborted) {
+      try {
+        await this.#readStream(path, signal);
+      } catch (error) {
+        if (!signal.aborted) {
+          this.errorHandler(describeError(error));
+        }
+      }
+      await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MILLIS));
+    }
+  }
+
+  stopStream() {
+    this.#controller.abort();
+  }
+
+  /** EventSource cannot send the session's header. @param {string} path @param {AbortSignal} signal */
+  async #readStream(path, signal) {
+    const silence = new AbortController();
+    const startTimer = () => setTimeout(() => silence.abort(), POLL_TIMEOUT_MILLIS);
+    let timer = startTimer();
+    try {
+      const { body } = await sendRequest(path, {
+        signal: AbortSignal.any([signal, silence.signal]),
+      });
+      const reader = /** @type {ReadableStream} */ (body)
+        .pipeThrough(new TextDecoderStream())
+        .getReader();
+      let text = "";
+      for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+        const lines = (text + chunk.value).split("\n");
+        text = lines.pop() ?? "";
+        // After a slow task, only the latest event matters.
+        const line = lines.findLast((each) => each.startsWith(DATA_PREFIX));
+        if (line !== undefined && !signal.aborted) {
+          clearTimeout(timer);
+          await this.task(
+            JSON.parse(line.slice(DATA_PREFIX.length)),
+            AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MILLIS)]),
+          );
+          timer = startTimer();
+        }
+      }
+    } finally {
+      clearTimeout(timer);
+      silence.abort();
+    }
+  }
 }
 
 /** Repeats a task, one run at a time. A run that exceeds the timeout fails. */

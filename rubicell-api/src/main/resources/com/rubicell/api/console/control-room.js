@@ -1,4 +1,4 @@
-import { Poller, fetchJson } from "./api.js";
+import { StreamFollower } from "./api.js";
 import { CeaseDialog } from "./cease.js";
 import { createLatencyMetric, listShardAlarms, renderLatency, renderNodes } from "./cluster.js";
 import { getElement, getTypedElement, showAlarms, updateChildren } from "./dom.js";
@@ -26,7 +26,7 @@ let regionIds = [];
 /** The region whose figures are on the page, which is empty for the fleet. */
 let renderedRegionId = "";
 
-const poller = new Poller(1000, refreshOverview, markOutOfDate);
+const follower = new StreamFollower(showOverview, markOutOfDate);
 
 getElement("cease").onclick = () =>
   new CeaseDialog(
@@ -46,10 +46,13 @@ export const controlRoomView = {
     }
     renderScopeSelect();
     updateInstructionFilters();
-    poller.restartPolling();
+    const regionId = getParameter("region");
+    follower.followStream(
+      `/overview/stream${regionId ? `?region=${encodeURIComponent(regionId)}` : ""}`,
+    );
   },
   stopPolling() {
-    poller.stopPolling();
+    follower.stopStream();
     getElement("live-data").classList.add("stale");
   },
 };
@@ -71,18 +74,9 @@ function markOutOfDate(cause) {
   getElement("live-data").classList.add("stale");
 }
 
-/** @param {AbortSignal} signal */
-async function refreshOverview(signal) {
+/** @param {Overview} overview @param {AbortSignal} signal */
+async function showOverview({ now_ms: nowMillis, journal_time_ms: journalMillis, status }, signal) {
   const regionId = getParameter("region");
-  /** @type {Overview} */
-  const {
-    now_ms: nowMillis,
-    journal_time_ms: journalMillis,
-    status,
-  } = await fetchJson(
-    regionId ? `/overview?region=${encodeURIComponent(regionId)}` : "/overview",
-    signal,
-  );
   clockOffsetMillis = journalMillis - Date.now();
   getElement("sample-time").textContent = status
     ? `Updated ${formatTime(status.time_ms)}`

@@ -241,6 +241,11 @@ public class ApiClient implements AutoCloseable {
         timeout);
   }
 
+  /** Returns a transport that shares no connection with other requests. The caller closes it. */
+  HttpTransport createTransport() {
+    return new HttpTransport(credentials, epochs);
+  }
+
   /** Returns the persistent connection to {@code uri}, which ends when this client is closed. */
   synchronized ApiConnection getConnection(URI uri) {
     return connections.computeIfAbsent(uri, this::createConnection);
@@ -283,7 +288,7 @@ public class ApiClient implements AutoCloseable {
   }
 
   /** The JDK's client reports a refused connection and an unknown host without a message. */
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     return switch (failure) {
       case ConnectException _ ->
           "cannot connect; check the host and port, and that the node is running";

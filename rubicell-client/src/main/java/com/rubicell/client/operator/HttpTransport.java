@@ -3,6 +3,7 @@ package com.rubicell.client.operator;
 import com.rubicell.security.Credentials;
 import com.rubicell.transport.ApiHeaders;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -170,6 +171,16 @@ final class HttpTransport {
     } finally {
       response.cancel(true);
     }
+  }
+
+  /** Starts a GET whose body is read as it arrives, on a connection that has not been used. */
+  HttpResponse<InputStream> openStream(Target target, Duration timeout)
+      throws IOException, InterruptedException {
+    discardClient(target, getClient(target));
+    return getClient(target)
+        .send(
+            HttpRequest.newBuilder(target.uri()).timeout(timeout).build(),
+            HttpResponse.BodyHandlers.ofInputStream());
   }
 
   synchronized void close() {

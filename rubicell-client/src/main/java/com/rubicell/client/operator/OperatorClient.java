@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -128,6 +129,22 @@ public final class OperatorClient {
         .valueStream()
         .map(RegionCapacity::fromJson)
         .toList();
+  }
+
+  /** Returns 96 half hours for each of {@code regionIds} or, if it is empty, for all. It blocks. */
+  public List<Declaration> fetchDeclarations(List<String> regionIds) throws IOException {
+    regionIds.forEach(id -> Fields.requireIdentifier("regionIds", id));
+    String query = regionIds.isEmpty() ? "" : "?regions=" + String.join(",", regionIds);
+    return Declaration.listFromJson(apiClient.getJson("/v1/declarations" + query));
+  }
+
+  /**
+   * Returns a stream of {@code regionIds} or, if it is empty, of all regions. It begins after the
+   * sample {@code afterId}, or else with the next. The caller closes it.
+   */
+  public TelemetryStream openTelemetry(List<String> regionIds, OptionalLong afterId) {
+    regionIds.forEach(id -> Fields.requireIdentifier("regionIds", id));
+    return new TelemetryStream(apiClient, regionIds, afterId);
   }
 
   private CompletableFuture<InstructionResult> submitInstruction(

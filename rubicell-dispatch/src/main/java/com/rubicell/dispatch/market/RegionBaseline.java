@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.market;
 
 import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.model.dispatch.Span;
 import java.util.List;
 
 /**
@@ -19,6 +20,20 @@ public record RegionBaseline(List<Profile> importedSegments, long measuredWatts)
       }
     }
     return measuredWatts;
+  }
+
+  public long computeMeanWatts(Span span) {
+    long millis = span.endMillis() - span.startMillis();
+    long wattMillis = measuredWatts * millis;
+    for (Profile segment : importedSegments) {
+      long fromMillis = Math.max(span.startMillis(), segment.startMillis());
+      long toMillis = Math.min(span.endMillis(), segment.getEndMillis());
+      if (fromMillis < toMillis) {
+        long middleWatts = segment.computeWatts((fromMillis + toMillis) / 2);
+        wattMillis += (middleWatts - measuredWatts) * (toMillis - fromMillis);
+      }
+    }
+    return wattMillis / millis;
   }
 
   /** Returns the baseline at each point of a profile. The last point has that just before it. */

@@ -31,6 +31,7 @@ public final class ProjectionJob<T> {
   private int runningCount;
   private boolean isPausing;
   private long stepCount;
+  private long captureStepCount;
 
   /** Runs on the node thread, and returns the task for a background thread. */
   @FunctionalInterface
@@ -64,6 +65,11 @@ public final class ProjectionJob<T> {
     advance();
   }
 
+  /** Returns the node thread's part of the work. */
+  long getCaptureStepCount() {
+    return captureStepCount;
+  }
+
   private void advance() {
     if (capturedCount < itemCount && !isPausing && runningCount < maxThreadCount) {
       startSlice();
@@ -81,6 +87,7 @@ public final class ProjectionJob<T> {
       tasks.add(source.captureItem(planner, capturedCount++));
       sliceStepCount = planner.countSteps() + MIN_ITEM_STEP_COUNT * tasks.size();
     }
+    captureStepCount += sliceStepCount;
     int sliceIndex = resultsBySlice.size();
     resultsBySlice.add(List.of());
     runningCount++;

@@ -4,12 +4,12 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.EntryValidator;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
-import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.fleet.StagedImport;
+import com.rubicell.dispatch.request.Declarations;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.BatteryStatus;
@@ -21,6 +21,7 @@ import com.rubicell.dispatch.request.InstructionTiming;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.dispatch.request.TelemetrySample;
 import com.rubicell.dispatch.restriction.RestrictionQueries;
 import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.EnergyProjection;
@@ -30,6 +31,7 @@ import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.ParallelLoop;
 import com.rubicell.dispatch.split.RegionConditions;
 import com.rubicell.dispatch.split.RegionOffer;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
@@ -54,8 +56,8 @@ public final class QueryProcessor {
   private static final long PAUSE_NANOS_PER_ROW = 20_000;
   private static final long PAUSE_NANOS_PER_BATTERY = 80;
 
-  /** Queries keep about one background thread busy, on average. */
-  private static final long PAUSE_NANOS_PER_PROJECTION_STEP = 60;
+  /** Queries keep about a third of a background thread busy, on average. */
+  private static final long PAUSE_NANOS_PER_PROJECTION_STEP = 180;
 
   private static final int MAX_QUERY_THREAD_COUNT = 4;
 
@@ -71,6 +73,8 @@ public final class QueryProcessor {
   private final SealCoordinator seals;
   private final RegionConditions conditions;
   private final ParallelLoop parallelLoop;
+  private final TelemetrySampler sampler;
+  private final DeclarationKeeper declarations;
   private final AcknowledgementTimings timings;
 
   private final PacedQueue generalQueries = new PacedQueue();
@@ -133,6 +137,8 @@ public final class QueryProcessor {
     this.state = state;
     this.delivery = delivery;
     this.seals = seals;
+    sampler = new TelemetrySampler(log, state, delivery);
+    declarations = new DeclarationKeeper(log, state, conditions);
   }
 
   /** Calls {@code discardHandler} instead of {@code responder} if the query waits too long. */
@@ -147,11 +153,26 @@ public final class QueryProcessor {
                     && fleetQuery.startMillis().isPresent())
             ? projectionQueries
             : generalQueries;
-    log.awaitCurrentState(
+    Runnable enqueuer =
         () ->
             queue.addWaiter(
                 caller,
-                new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler)));
+                new FairQueryQueue.Waiter(query, log.getTimeMillis(), responder, discardHandler));
+    log.awaitCurrentState(
+        () -> {
+          switch (query) {
+            case DispatchRequest.AwaitTelemetry(long lastSecond) ->
+                sampler.addWaiter(lastSecond, responder);
+            case DispatchRequest.GetDeclarations(List<String> regionIds) ->
+                declarations.awaitRegions(regionIds, enqueuer);
+            default -> enqueuer.run();
+          }
+        });
+  }
+
+  /** Call it for each applied entry that has a payload. */
+  public void handleEntry(DispatchEntry entry) {
+    declarations.handleEntry(entry);
   }
 
   /** Returns false if the query needs no projection. */
@@ -248,6 +269,7 @@ public final class QueryProcessor {
                           .sum()
                       * PAUSE_NANOS_PER_ROW
                   + (page.nextAfterId().isPresent() ? 100 * PAUSE_NANOS_PER_ROW : 0);
+          case Declarations table -> table.regions().size() * 5L * PAUSE_NANOS_PER_ROW;
           case DispatchReply.Rejected _ -> FleetImportPart.MAX_ROW_COUNT * PAUSE_NANOS_PER_ROW;
           default -> 0;
         };
@@ -307,8 +329,12 @@ public final class QueryProcessor {
           state.getMeterCorrections().listCorrections(correctionId);
       case DispatchRequest.ListRestrictions restrictionQuery ->
           RestrictionQueries.listRestrictions(state, restrictionQuery, log.getTimeMillis());
-      case DispatchRequest.ListWarnings _, DispatchRequest.GetSchedule _ ->
-          throw new IllegalArgumentException(query + " needs a projection");
+      case DispatchRequest.ListWarnings _,
+          DispatchRequest.GetSchedule _,
+          DispatchRequest.AwaitTelemetry _ ->
+          throw new IllegalArgumentException(query + " is answered asynchronously");
+      case DispatchRequest.GetDeclarations(List<String> regionIds) ->
+          declarations.createReply(regionIds);
       case DispatchRequest.ListRevocations(int offset) ->
           new DispatchReply.RevocationKeys(
               state.getRegistry().getRevocationKeys().stream()
@@ -429,31 +455,15 @@ public final class QueryProcessor {
         timeMillis,
         state.getShardCount(),
         seals.getLastSealNumber(),
-        delivery.getRegionTelemetry().stream()
-            .map(
-                telemetry ->
-                    describeRegion(
-                        telemetry, capacitySource.apply(telemetry.regionIndex()), timeMillis))
+        IntStream.range(0, state.getRegionCount())
+            .mapToObj(i -> describeRegion(i, capacitySource.apply(i), timeMillis))
             .toList());
   }
 
-  private RegionStatus describeRegion(
-      RegionTelemetry telemetry, RegionCapacity capacity, long timeMillis) {
-    int regionIndex = telemetry.regionIndex();
+  private RegionStatus describeRegion(int regionIndex, RegionCapacity capacity, long timeMillis) {
     Region region = state.getFleet().getRegion(regionIndex);
     int[] counts = region.countByState();
-    Optional<Schedule.Level> level = state.getSchedule().findLevelInForce(regionIndex, timeMillis);
-    long instructionIndex = level.map(Schedule.Level::instructionIndex).orElse(0L);
-    long instructedWatts =
-        level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
-    long outputWatts =
-        telemetry.output().deliveredWatts()
-            + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
-                ? telemetry.output().uninstructedWatts()
-                : 0);
-    long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
-    long shortfallWatts =
-        Math.clamp(-errorWatts, Math.min(0, instructedWatts), Math.max(0, instructedWatts));
+    TelemetrySample.RegionSample sample = sampler.sampleRegion(regionIndex, timeMillis);
     return new RegionStatus(
         region.getRegionId(),
         counts[RegionAvailability.AVAILABLE],
@@ -465,13 +475,13 @@ public final class QueryProcessor {
         region.countExcluded(),
         capacity.exportWatts(),
         capacity.importWatts(),
-        instructionIndex,
-        instructedWatts,
-        shortfallWatts,
-        errorWatts + shortfallWatts,
-        telemetry.meteredWatts(),
-        telemetry.output().sumReleasedWatts(),
-        telemetry.reportingBatteryCount(),
+        sample.instructionIndex(),
+        sample.instructedWatts(),
+        sample.shortfallWatts(),
+        sample.excessWatts(),
+        sample.meteredWatts(),
+        sample.releasedWatts(),
+        sample.reportingCount(),
         delivery.countLatestSetpoints(regionIndex));
   }
 

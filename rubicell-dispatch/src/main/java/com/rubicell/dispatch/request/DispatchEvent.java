@@ -17,7 +17,8 @@ public sealed interface DispatchEvent
         DispatchEvent.InstructionsUnconfirmed,
         DispatchEvent.InstructionsPartlyUnsent,
         DispatchEvent.RestrictionsChanged,
-        DispatchEvent.BookingsAtRisk {
+        DispatchEvent.BookingsAtRisk,
+        DispatchEvent.DeclarationsChanged {
 
   /** Returns what this event did to older instructions. */
   default ScheduleChange getChange() {
@@ -193,6 +194,10 @@ public sealed interface DispatchEvent
       return new BookingsAtRisk(causeId, change.removeAtRisk());
     }
   }
+
+  /** See {@link com.rubicell.model.dispatch.DeclarationChange}. */
+  @Since(6)
+  record DeclarationsChanged(byte[] regionBitmap, Span span) implements DispatchEvent {}
 
   /**
    * The instruction that entry {@code index} accepted.

@@ -25,7 +25,9 @@ public sealed interface DispatchReply
         DispatchReply.Precondition,
         DispatchReply.RevocationKeys,
         MeterCorrectionList,
-        RestrictionPage {
+        RestrictionPage,
+        TelemetrySample,
+        Declarations {
 
   /** The answer to a submitted instruction. */
   sealed interface Outcome extends DispatchReply
@@ -190,6 +192,28 @@ public sealed interface DispatchReply
       @Since(6) long releasedWatts,
       int reportingCount,
       @Since(6) DeliveryCounts delivery) {
+    public RegionStatus withSample(TelemetrySample.RegionSample sample) {
+      return new RegionStatus(
+          regionId,
+          availableCount,
+          offlineCount,
+          slowLinkCount,
+          notDeliveringCount,
+          clockSkewCount,
+          identityConflictCount,
+          excludedCount,
+          exportCapacityWatts,
+          importCapacityWatts,
+          sample.instructionIndex(),
+          sample.instructedWatts(),
+          sample.shortfallWatts(),
+          sample.excessWatts(),
+          sample.meteredWatts(),
+          sample.releasedWatts(),
+          sample.reportingCount(),
+          delivery);
+    }
+
     public int countBatteries() {
       return availableCount
           + offlineCount

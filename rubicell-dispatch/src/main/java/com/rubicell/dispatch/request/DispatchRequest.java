@@ -184,7 +184,17 @@ public sealed interface DispatchRequest
           ListWarnings,
           ListRevocations,
           ListMeterCorrections,
-          ListRestrictions {}
+          ListRestrictions,
+          AwaitTelemetry,
+          GetDeclarations {}
+
+  /** Answered with a {@link TelemetrySample} of another second than {@code lastSecond}. */
+  @Since(6)
+  record AwaitTelemetry(long lastSecond) implements Query {}
+
+  /** Answered with the {@link Declarations} of {@code regionIds} or, if it is empty, of all. */
+  @Since(6)
+  record GetDeclarations(List<String> regionIds) implements Query {}
 
   /** Answered with the {@link RestrictionPage} of the matching ids that follow {@code afterId}. */
   @Since(6)

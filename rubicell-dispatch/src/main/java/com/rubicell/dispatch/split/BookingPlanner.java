@@ -124,6 +124,8 @@ public final class BookingPlanner {
   }
 
   public RegionOffer captureOffer(int regionIndex, Span span) {
+    // The tiers of limits depend on every span.
+    extraStepCount += restrictions.isEmpty() ? 0 : 4L * getLevels(regionIndex).size();
     return new RegionOffer(
         getProjection(regionIndex, span),
         span,

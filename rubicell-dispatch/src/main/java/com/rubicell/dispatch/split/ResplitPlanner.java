@@ -12,6 +12,7 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.SetpointFit.Misfit;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BookingRiskEntry;
+import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.PowerLimitEntry;
@@ -149,6 +150,7 @@ public final class ResplitPlanner {
       case SparseDeliveryEntry _,
           Refusal _,
           BookingRiskEntry _,
+          DeclarationChange _,
           MeasuredBaseline _,
           ZoneShares _ -> {}
       default -> agenda.requestAllVisits();

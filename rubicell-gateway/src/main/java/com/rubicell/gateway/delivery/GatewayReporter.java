@@ -133,7 +133,7 @@ final class GatewayReporter {
         environment.schedule(0, this::completeTotals);
         return;
       }
-      region.totals.publishTo(reportSender, region);
+      region.totals.publishTo(reportSender, region, clock);
       region.totals = new RegionTotals(region.table);
       dueRegions.removeFirst();
     }

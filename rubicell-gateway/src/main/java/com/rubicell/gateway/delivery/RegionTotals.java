@@ -35,6 +35,11 @@ final class RegionTotals {
   private boolean hasLimits;
   private final List<RecentBatteries.Battery> recentBatteries = new ArrayList<>();
   private long deliveredWatts;
+  private long storedWattHours;
+
+  /** The sum of the readings' times of arrival. It may overflow, unlike the sum of their ages. */
+  private long readingTimeSum;
+
   private final OutputTotals outputs = new OutputTotals();
   private final OutputTotals outdatedOutputs = new OutputTotals();
 
@@ -50,6 +55,8 @@ final class RegionTotals {
     if (hasReading) {
       meteredWatts += session.meteredWatts;
       reportingBatteryCount++;
+      storedWattHours += session.stateOfChargeWattHours;
+      readingTimeSum += session.readingMillis;
     }
     if (RegionAvailability.isAvailable(table.states[session.row])) {
       long usableWattHours = session.getUsableWattHours();
@@ -104,6 +111,7 @@ final class RegionTotals {
       // The leader may subtract the values that recentBatteries has for any other.
       if (table.hasFlag(session.row, STEADY)) {
         meteredWatts += sign * session.meteredWatts;
+        readingTimeSum += sign * session.readingMillis;
         deliveredWatts += sign * getInstructedWatts(session);
       }
     }
@@ -120,7 +128,15 @@ final class RegionTotals {
     return outputs.createOutput(deliveredWatts).subtract(outdatedOutputs.createOutput(0));
   }
 
-  void publishTo(ReportSender reportSender, GatewayRegion region) {
+  private long computeReadingTimeMillis(GatewayClock clock) {
+    long nowMillis = clock.getNowMillis();
+    return reportingBatteryCount == 0
+        ? 0
+        : clock.getJournalTimeMillis(nowMillis)
+            - (reportingBatteryCount * nowMillis - readingTimeSum) / reportingBatteryCount;
+  }
+
+  void publishTo(ReportSender reportSender, GatewayRegion region, GatewayClock clock) {
     int[] rows =
         hasLimits ? table.sortRowsByOffset(row -> table.hasFlag(row, LIMITED)) : new int[0];
     byte[] limits = new byte[rows.length];
@@ -135,7 +151,9 @@ final class RegionTotals {
             getOutput(),
             belowReserveWattHours,
             aboveCapacityWattHours,
-            RecentBatteries.create(recentBatteries)),
+            RecentBatteries.create(recentBatteries),
+            storedWattHours,
+            computeReadingTimeMillis(clock)),
         new OffsetValues(table.selectOffsets(rows), limits),
         table.selectOffsets(table.sortRowsByOffset(row -> table.hasFlag(row, STEADY))));
   }

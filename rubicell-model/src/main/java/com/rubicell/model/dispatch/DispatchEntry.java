@@ -76,7 +76,8 @@ public sealed interface DispatchEntry
         ZoneShares,
         RestrictionGuarantee,
         HouseholdChange,
-        BookingRiskEntry {
+        BookingRiskEntry,
+        DeclarationChange {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -76,6 +76,7 @@ public enum DispatchEntryType {
   CARRIED_LADDERS(82, CarriedLadders.class),
   MARKET_IMPORT_RECORD(85, MarketImportRecord.class),
   BOOKING_RISK(86, BookingRiskEntry.class),
+  DECLARATION_CHANGE(103, DeclarationChange.class),
   CARRIED_PRICES(53, CarriedPrices.class),
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
 

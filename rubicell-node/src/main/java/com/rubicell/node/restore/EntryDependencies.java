@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
+import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
@@ -35,6 +36,7 @@ import com.rubicell.model.dispatch.ZoneShares;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.settlement.RulesetTimeline;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -84,6 +86,8 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case RestrictionGuarantee guarantee ->
           hasRegions(guarantee.atRisk().stream().mapToInt(EnergyDeficit::regionIndex), 0);
       case BookingRiskEntry risks -> hasRegions(Arrays.stream(risks.regionIndexes()), 0);
+      case DeclarationChange change ->
+          hasRegions(BitSet.valueOf(change.regionBitmap()).stream(), 0);
       case ZoneShares shares ->
           hasBatteries(shares.batteryIndexes())
               && hasRegions(IntStream.of(shares.regionIndex()), 0);

@@ -191,6 +191,10 @@ public final class DeliveryCoordinator {
         : IntStream.range(0, host.getRegionCount()).mapToObj(leader::getTelemetry).toList();
   }
 
+  public ReadingSums getReadingSums(int regionIndex) {
+    return leader == null ? ReadingSums.ZERO : leader.getReadingSums(regionIndex);
+  }
+
   /** Returns what the gateways report of a region, on the leader. */
   public RegionTelemetry getTelemetry(int regionIndex) {
     return leader == null

@@ -29,10 +29,14 @@ final class TelemetryMerger {
    * @param overrun includes a silent gateway's last summary, since its batteries may be available
    * @param missedIndex the latest entry that has ended while a battery may follow an older one
    */
-  record RegionTotals(RegionTelemetry telemetry, ChargeOverrun overrun, long missedIndex) {
+  record RegionTotals(
+      RegionTelemetry telemetry, ChargeOverrun overrun, long missedIndex, ReadingSums readings) {
     static RegionTotals createEmpty(int regionIndex) {
       return new RegionTotals(
-          new RegionTelemetry(regionIndex, 0, 0, RegionOutput.ZERO), ChargeOverrun.ZERO, 0);
+          new RegionTelemetry(regionIndex, 0, 0, RegionOutput.ZERO),
+          ChargeOverrun.ZERO,
+          0,
+          ReadingSums.ZERO);
     }
   }
 
@@ -40,7 +44,7 @@ final class TelemetryMerger {
     private final Map<GatewayKey, RecentBatteries> recentByGateway = new LinkedHashMap<>();
     private RegionOutput output = RegionOutput.ZERO;
     private long meteredWatts;
-    private int batteryCount;
+    private ReadingSums readings = ReadingSums.ZERO;
     private long belowWattHours;
     private long aboveWattHours;
     private long missedIndex;
@@ -51,7 +55,7 @@ final class TelemetryMerger {
     void addOutput(GatewayKey key, RegionSummary summary, int sign) {
       output = output.add(summary.output(), sign);
       meteredWatts += sign * summary.meteredWatts();
-      batteryCount += sign * summary.reportingBatteryCount();
+      readings = readings.add(summary, sign);
       if (summary.recentBatteries().offsets().length > 0) {
         recentByGateway.compute(key, (_, _) -> sign > 0 ? summary.recentBatteries() : null);
       }
@@ -147,7 +151,7 @@ final class TelemetryMerger {
   /** A battery counts where it is steady, or else where its status is not overdue. */
   private static RegionTotals createTotals(int regionIndex, RegionSums sums) {
     long meteredWatts = sums.meteredWatts;
-    int batteryCount = sums.batteryCount;
+    int batteryCount = sums.readings.batteryCount();
     long duplicateWatts = 0;
     var countedOffsets = new BitSet();
     for (boolean isOverdue : new boolean[] {false, true}) {
@@ -172,7 +176,8 @@ final class TelemetryMerger {
     return new RegionTotals(
         new RegionTelemetry(regionIndex, meteredWatts, batteryCount, output),
         new ChargeOverrun(sums.belowWattHours, sums.aboveWattHours),
-        sums.missedIndex);
+        sums.missedIndex,
+        sums.readings);
   }
 
   private RegionSums changeRegion(int regionIndex) {

@@ -34,6 +34,7 @@ public record GatewayReport(
    * The sums over the gateway's reporting batteries in one region.
    *
    * @param belowReserveWattHours with the next component, the gateway's {@link ChargeOverrun}
+   * @param readingTimeMillis the mean journal time at which the readings arrived
    */
   public record RegionSummary(
       int regionIndex,
@@ -42,7 +43,30 @@ public record GatewayReport(
       RegionOutput output,
       long belowReserveWattHours,
       long aboveCapacityWattHours,
-      RecentBatteries recentBatteries) {}
+      RecentBatteries recentBatteries,
+      long storedWattHours,
+      long readingTimeMillis) {
+    /** Creates a summary without stored energy or a time. */
+    public RegionSummary(
+        int regionIndex,
+        long meteredWatts,
+        int reportingBatteryCount,
+        RegionOutput output,
+        long belowReserveWattHours,
+        long aboveCapacityWattHours,
+        RecentBatteries recentBatteries) {
+      this(
+          regionIndex,
+          meteredWatts,
+          reportingBatteryCount,
+          output,
+          belowReserveWattHours,
+          aboveCapacityWattHours,
+          recentBatteries,
+          0,
+          0);
+    }
+  }
 
   /**
    * How far the gateway has come in one region.

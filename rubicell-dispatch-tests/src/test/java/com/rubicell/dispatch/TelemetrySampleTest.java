@@ -1,0 +1,74 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.TelemetrySample;
+import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
+import com.rubicell.model.dispatch.FleetImportPart;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ten batteries of one region report once a second. */
+class TelemetrySampleTest {
+  private final DispatchFixture cluster = new DispatchFixture(3);
+  private final List<TestInverter> inverters = new ArrayList<>();
+  private long lastSecond;
+
+  @BeforeEach
+  void connectInverters() {
+    List<FleetImportPart.Row> rows = DispatchFixture.createRows("north", 10);
+    cluster.importRows(rows, false);
+    for (FleetImportPart.Row row : rows) {
+      inverters.add(new TestInverter());
+      inverters.getLast().chargeWattHours = 7_001;
+      cluster.connectInverter(row.batteryId(), inverters.getLast());
+      cluster.runForMillis(100);
+    }
+    cluster.runForMillis(35_000);
+    cluster.requireAccepted(cluster.createRequest("export", 20_000, "north"));
+    cluster.runForMillis(5_000);
+  }
+
+  @Test
+  void samplesEverySecondWithAllBatteriesThroughChangesOfLeader() {
+    long firstSecond = awaitSample().getSecond();
+    for (int i = 1; i <= 20; i++) {
+      if (i % 5 == 0) {
+        cluster.runForMillis(47L * i);
+        cluster.restartReplica(cluster.awaitLeader());
+      }
+      TelemetrySample sample = awaitSample();
+      RegionSample north = sample.regions().getFirst();
+      assertEquals(firstSecond + i, sample.getSecond());
+      assertEquals(List.of(10, 10), List.of(north.reportingCount(), north.batteryCount()));
+      assertEquals(70_010, north.storedWattHours());
+      assertEquals(20_000, north.instructedWatts());
+      assertEquals(20_000.0, (double) north.meteredWatts(), 200);
+      long ageMillis = north.ageMillis() + cluster.simulation.getTimeMillis() - sample.timeMillis();
+      assertTrue(ageMillis >= 400 && ageMillis <= 2_000, "ageMillis=" + ageMillis);
+    }
+  }
+
+  @Test
+  void agesAndThenLosesCoverageWhenReadingsStop() {
+    int ageMillis = awaitSample().regions().getFirst().ageMillis();
+    inverters.forEach(inverter -> inverter.sendsReadings = false);
+    cluster.runForMillis(3_000);
+    RegionSample north = awaitSample().regions().getFirst();
+    assertTrue(north.ageMillis() >= ageMillis + 1_000, north.toString());
+    cluster.runForMillis(5_000);
+    north = awaitSample().regions().getFirst();
+    assertEquals(List.of(0, 10), List.of(north.reportingCount(), north.batteryCount()));
+  }
+
+  private TelemetrySample awaitSample() {
+    TelemetrySample sample =
+        cluster.runQuery(new DispatchRequest.AwaitTelemetry(lastSecond), TelemetrySample.class);
+    lastSecond = sample.getSecond();
+    return sample;
+  }
+}

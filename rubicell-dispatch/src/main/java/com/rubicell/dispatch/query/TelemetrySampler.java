@@ -1,0 +1,102 @@
+package com.rubicell.dispatch.query;
+
+import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.LeaderLog;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.leader.ReadingSums;
+import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.request.DispatchReply;
+import com.rubicell.dispatch.request.TelemetrySample;
+import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
+import com.rubicell.dispatch.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Takes one sample of all regions in each second of one leadership, for all api nodes. */
+final class TelemetrySampler {
+  /** Until then, a new leader may lack some gateways' first reports. */
+  private static final long FIRST_SAMPLE_DELAY_NANOS = 500_000_000;
+
+  private final LeaderLog log;
+  private final DispatchState state;
+  private final DeliveryCoordinator delivery;
+  private final List<Consumer<DispatchReply>> responders = new ArrayList<>();
+  private TelemetrySample latest = new TelemetrySample(0, List.of(), List.of());
+  private boolean isScheduled = true;
+
+  TelemetrySampler(LeaderLog log, DispatchState state, DeliveryCoordinator delivery) {
+    this.log = log;
+    this.state = state;
+    this.delivery = delivery;
+    log.schedule(FIRST_SAMPLE_DELAY_NANOS, this::answerWaiters);
+  }
+
+  void addWaiter(long lastSecond, Consumer<DispatchReply> responder) {
+    long second = log.getTimeMillis() / 1000;
+    if (latest.getSecond() == second && lastSecond != second) {
+      responder.accept(latest);
+      return;
+    }
+    responders.add(responder);
+    if (!isScheduled) {
+      isScheduled = true;
+      log.schedule(lastSecond == second ? computeDelayNanos() : 0, this::answerWaiters);
+    }
+  }
+
+  RegionSample sampleRegion(int regionIndex, long timeMillis) {
+    RegionTelemetry telemetry = delivery.getTelemetry(regionIndex);
+    ReadingSums readings = delivery.getReadingSums(regionIndex);
+    Region region = state.getFleet().getRegion(regionIndex);
+    Optional<Schedule.Level> level = state.getSchedule().findLevelInForce(regionIndex, timeMillis);
+    long instructedWatts =
+        level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
+    long outputWatts =
+        telemetry.output().deliveredWatts()
+            + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
+                ? telemetry.output().uninstructedWatts()
+                : 0);
+    long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
+    long shortfallWatts =
+        Math.clamp(-errorWatts, Math.min(0, instructedWatts), Math.max(0, instructedWatts));
+    return new RegionSample(
+        level.map(Schedule.Level::instructionIndex).orElse(0L),
+        instructedWatts,
+        shortfallWatts,
+        errorWatts + shortfallWatts,
+        telemetry.meteredWatts(),
+        telemetry.output().sumReleasedWatts(),
+        readings.estimateStoredWattHours(telemetry.reportingBatteryCount()),
+        telemetry.reportingBatteryCount(),
+        region.getOffsetCount() - region.getVacatedOffsets().cardinality(),
+        Math.clamp(readings.computeMeanAgeMillis(timeMillis), 0, Integer.MAX_VALUE));
+  }
+
+  private long computeDelayNanos() {
+    return (1000 - log.getTimeMillis() % 1000) * 1_000_000;
+  }
+
+  private void answerWaiters() {
+    long timeMillis = log.getTimeMillis();
+    if (!responders.isEmpty() && latest.getSecond() == timeMillis / 1000) {
+      log.schedule(computeDelayNanos(), this::answerWaiters);
+      return;
+    }
+    isScheduled = false;
+    if (!responders.isEmpty()) {
+      latest =
+          new TelemetrySample(
+              timeMillis,
+              List.copyOf(state.getFleet().getRegionIds()),
+              IntStream.range(0, state.getRegionCount())
+                  .mapToObj(regionIndex -> sampleRegion(regionIndex, timeMillis))
+                  .toList());
+      responders.forEach(responder -> responder.accept(latest));
+      responders.clear();
+    }
+  }
+}

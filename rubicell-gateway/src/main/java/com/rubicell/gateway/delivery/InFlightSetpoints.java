@@ -103,7 +103,7 @@ final class InFlightSetpoints {
    */
   private long selectDeadlineMillis(BatteryLink link, SetpointBatch batch, long nowMillis) {
     long deadlineMillis =
-        Math.max(nowMillis + computeWindowMillis(link), batch.sharedDeadlineMillis);
+        Math.max(nowMillis + computeWindowMillis(link, nowMillis), batch.sharedDeadlineMillis);
     if (link.isMeasured() && !link.hasFailed()) {
       batch.sharedDeadlineMillis = deadlineMillis;
     }
@@ -114,11 +114,14 @@ final class InFlightSetpoints {
    * Input lag ages the uptime mapping, which shortens each window, and delays the expiries from
    * which a link's estimate would learn that.
    */
-  private long computeWindowMillis(BatteryLink link) {
+  private long computeWindowMillis(BatteryLink link, long nowMillis) {
     int windowMillis = settings.deliveryWindowMillis();
+    int maxMillis = BatteryLink.computeMaxWindowMillis(windowMillis);
     return clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
-        ? BatteryLink.computeMaxWindowMillis(windowMillis)
-        : link.computeWindowMillis(windowMillis);
+        ? maxMillis
+        : Math.min(
+            maxMillis,
+            link.computeWindowMillis(windowMillis) + queueDelay.getDelayMillis(nowMillis));
   }
 
   /** Records the answer to a setpoint or a probe that left at {@code sentMillis}. */
@@ -155,7 +158,7 @@ final class InFlightSetpoints {
         isExpired ? BatteryLink.Answer.EXPIRED : BatteryLink.Answer.APPLIED,
         sentMillis,
         nowMillis);
-    limiter.recordAnswer(isExpired, nowMillis);
+    limiter.recordAnswer(isExpired, queueDelay.getDelayMillis(nowMillis), nowMillis);
     appliedCount += result == ConfirmationResult.APPLIED ? 1 : 0;
     expiredCount += isExpired ? 1 : 0;
     if (session.region.isSuperseded(batch)) {

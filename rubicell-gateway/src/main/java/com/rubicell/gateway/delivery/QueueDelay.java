@@ -5,8 +5,9 @@ package com.rubicell.gateway.delivery;
  * path.
  *
  * <p>It says nothing about any link. Counted as jitter, it would lengthen the windows of the next
- * bursts, and so their acknowledgements. A delay that lasts is left to the links' estimates, as in
- * CoDel (RFC 8289). See journal/acknowledgement-tail.md.
+ * bursts, and so their acknowledgements. It is instead added to every window while it is measured.
+ * A delay that lasts is left to the links' estimates, as in CoDel (RFC 8289). See
+ * journal/acknowledgement-tail.md.
  */
 final class QueueDelay {
   /** Of this many connections' answers, one has almost no jitter of its own. */

@@ -30,6 +30,9 @@ final class SendLimiter {
 
   private boolean hasWaited;
 
+  /** Windows allow for a queue, so expiries show it only once it is long. */
+  private boolean hasQueue;
+
   private long setpointsPerInterval = UNLIMITED;
   private long bottleneckCount;
   private long nextSendNanos;
@@ -39,9 +42,10 @@ final class SendLimiter {
     statusCount++;
   }
 
-  void recordAnswer(boolean isExpired, long nowMillis) {
+  void recordAnswer(boolean isExpired, int queueDelayMillis, long nowMillis) {
     advanceInterval(nowMillis);
     answerCount++;
+    hasQueue |= queueDelayMillis > RoundTripEstimate.MARGIN_MILLIS;
     expiredCount += isExpired ? 1 : 0;
   }
 
@@ -69,7 +73,7 @@ final class SendLimiter {
     if (answerCount >= MIN_ANSWER_COUNT && expiredCount * (long) THRESHOLD_DIVISOR >= capacity) {
       bottleneckCount = capacity;
       setpointsPerInterval = Math.min(setpointsPerInterval, capacity) * 7 / 8;
-    } else if (hasWaited) {
+    } else if (hasWaited && !hasQueue) {
       // As in TCP CUBIC, the limit grows most slowly near the rate of the last congestion.
       setpointsPerInterval +=
           Math.min(setpointsPerInterval / 8, Math.abs(setpointsPerInterval - bottleneckCount) / 4)
@@ -83,5 +87,6 @@ final class SendLimiter {
     answerCount = 0;
     expiredCount = 0;
     hasWaited = false;
+    hasQueue = false;
   }
 }

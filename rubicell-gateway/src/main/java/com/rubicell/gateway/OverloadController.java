@@ -2,9 +2,7 @@ package com.rubicell.gateway;
 
 import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Keeps the load of the node thread within its CPU time, whatever takes that time.
@@ -12,8 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>A loop that reads all sockets in rotation is late for all of them, so that every client leaves
  * at once. This class suspends the newest connections instead, and resumes them with spare time.
  * Either costs one system call, so an overreaction loses nothing. A client that stays suspended
- * finds the gateway silent, and moves to another. Delivery keeps working for its batteries, which
- * for a large hub costs more than a new connection, so such a hub is disconnected instead.
+ * finds the gateway silent, and moves to another. {@link HubShedder} handles large hubs.
  *
  * <p>A fan-out or a pause delays input only briefly. As in CoDel (RFC 8289), only a lag that lasts
  * for a whole interval counts. See journal/admission-and-shedding.md.
@@ -28,31 +25,10 @@ final class OverloadController {
     void disconnectForOverload();
   }
 
-  private static final int MAX_SUSPENDED_BATTERY_COUNT = 16;
-
-  /**
-   * A disconnection cannot be undone, and costs seconds of service. A hub that is read late still
-   * gets setpoints, so it does not leave by itself meanwhile.
-   */
-  private static final int HUB_OVERLOAD_MILLIS = 3000;
-
-  /** Hubs that need more of the measured capacity than this would not catch up. */
-  private static final double MAX_HUB_SHARE = 0.9;
-
-  /** Leaves time for the waiting input, and for the end of the other hubs' sessions. */
-  private static final double TARGET_HUB_SHARE = 0.8;
-
-  /**
-   * After hubs were disconnected, each idle second admits this share of the former connections. A
-   * hub's load follows its handshake by several round trips, so all at once would overshoot.
-   */
-  private static final double ADMISSION_SHARE_PER_SECOND = 0.25;
-
-  /** Admission is unlimited again after this long without saturation. */
-  private static final int PACING_MILLIS = 20_000;
-
   /** Batteries report once in this time, and a fan-out to all of them is shorter. */
   private static final int INTERVAL_MILLIS = 1000;
+
+  private static final int HUB_CHECK_MILLIS = INTERVAL_MILLIS / 2;
 
   /** From this lag on, the loop reads as fast as it can. */
   private static final int BUSY_LAG_MILLIS = 50;
@@ -87,14 +63,13 @@ final class OverloadController {
   /** From the newest to the oldest. */
   private final SequencedSet<Connection> suspended = new LinkedHashSet<>();
 
+  private final HubShedder hubs = new HubShedder(active);
+
   private long tickMillis;
   private long readCount;
   private long workCount;
   private long hubCheckMillis;
   private long hubCheckWorkCount;
-  private long pacingEndMillis;
-  private double admissionsPerMilli;
-  private double admissionCredit;
   private long saturatedMillis;
   private long overloadedMillis;
 
@@ -103,7 +78,6 @@ final class OverloadController {
   private double busyWorkCount;
   private double busyMillis;
 
-  private final AtomicInteger admissibleCount = new AtomicInteger(Integer.MAX_VALUE);
   private volatile boolean isSaturated;
   private volatile int suspendedCount;
 
@@ -114,7 +88,7 @@ final class OverloadController {
 
   /** Returns whether a handshake may start, and then counts it. Thread-safe. */
   boolean admitConnection() {
-    return !isSaturated && admissibleCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
+    return !isSaturated && hubs.admitConnection();
   }
 
   /** Thread-safe. */
@@ -129,6 +103,7 @@ final class OverloadController {
   void removeConnection(Connection connection) {
     active.remove(connection);
     suspended.remove(connection);
+    hubs.removeConnection(connection);
   }
 
   /**
@@ -160,18 +135,6 @@ final class OverloadController {
       // The lag outlasts its cause, so only the rate of reads shows the capacity.
       double readsPerMilli = busyReadCount / Math.max(1, busyMillis);
       double capacity = TARGET_PASS_MILLIS * readsPerMilli;
-      if (nowMillis - hubCheckMillis >= INTERVAL_MILLIS) {
-        // The last interval shows a recovery first, but one fan-out or pause can fill it.
-        double workPerMilli =
-            Math.max(
-                busyWorkCount / Math.max(1, busyMillis),
-                (double) (workCount - hubCheckWorkCount) / (nowMillis - hubCheckMillis));
-        hubCheckMillis = nowMillis;
-        hubCheckWorkCount = workCount;
-        if (overloadedMillis >= HUB_OVERLOAD_MILLIS) {
-          disconnectHubs(INTERVAL_MILLIS * workPerMilli);
-        }
-      }
       if (overloadedMillis >= INTERVAL_MILLIS && active.size() > MAX_PASS_MILLIS * readsPerMilli) {
         suspendConnections(capacity);
       }
@@ -179,54 +142,31 @@ final class OverloadController {
           Math.min(resumableCount, (int) (RESUMPTION_SHARE * capacity) - active.size());
     }
     resumeConnections(resumableCount);
-    suspendedCount = suspended.size();
-    isSaturated = saturatedMillis >= INTERVAL_MILLIS || !suspended.isEmpty();
-    paceAdmission(lagMillis < BUSY_LAG_MILLIS ? elapsedMillis : 0);
+    checkHubs(lagMillis < BUSY_LAG_MILLIS);
+    suspendedCount = suspended.size() + hubs.getSuspendedCount();
+    isSaturated = saturatedMillis >= INTERVAL_MILLIS || suspendedCount > 0;
+    hubs.handleTick(
+        lagMillis < BUSY_LAG_MILLIS ? elapsedMillis : 0,
+        saturatedMillis >= INTERVAL_MILLIS,
+        nowMillis);
   }
 
-  private void paceAdmission(long idleMillis) {
-    if (tickMillis >= pacingEndMillis) {
-      admissibleCount.set(Integer.MAX_VALUE);
+  private void checkHubs(boolean hasSpareTime) {
+    if (tickMillis - hubCheckMillis < HUB_CHECK_MILLIS) {
       return;
     }
-    if (isSaturated) {
-      pacingEndMillis = tickMillis + PACING_MILLIS;
+    // The last interval shows a recovery first, but one fan-out or pause can fill it.
+    double workPerMilli =
+        Math.max(
+            busyWorkCount / Math.max(1, busyMillis),
+            (double) (workCount - hubCheckWorkCount) / (tickMillis - hubCheckMillis));
+    hubCheckMillis = tickMillis;
+    hubCheckWorkCount = workCount;
+    hubs.resumeIfCarried(
+        hasSpareTime ? Double.MAX_VALUE : INTERVAL_MILLIS * workPerMilli, tickMillis);
+    if (overloadedMillis >= INTERVAL_MILLIS) {
+      hubs.suspendExcess(INTERVAL_MILLIS * workPerMilli, tickMillis);
     }
-    admissionCredit += idleMillis * admissionsPerMilli;
-    int addedCount = (int) admissionCredit;
-    admissionCredit -= addedCount;
-    if (addedCount > 0 || idleMillis == 0) {
-      admissibleCount.set(addedCount);
-    }
-  }
-
-  /**
-   * A late read of a hub takes seconds of its input, so the rate of reads says nothing here. Keeps
-   * one connection, because only a read updates the lag.
-   */
-  private void disconnectHubs(double batteryCapacity) {
-    List<Connection> hubs = active.stream().filter(OverloadController::isLargeHub).toList();
-    double demand = active.stream().mapToLong(Connection::getBatteryCount).sum();
-    if (hubs.isEmpty() || demand <= MAX_HUB_SHARE * batteryCapacity) {
-      return;
-    }
-    double rate = ADMISSION_SHARE_PER_SECOND * active.size() / 1000;
-    admissionsPerMilli = tickMillis < pacingEndMillis ? Math.max(admissionsPerMilli, rate) : rate;
-    pacingEndMillis = tickMillis + PACING_MILLIS;
-    double excessCount =
-        (1 - TARGET_HUB_SHARE * batteryCapacity / demand)
-            * hubs.stream().mapToLong(Connection::getBatteryCount).sum();
-    for (Connection hub : hubs.reversed()) {
-      if (excessCount > 0 && active.size() > 1) {
-        excessCount -= hub.getBatteryCount();
-        active.remove(hub);
-        hub.disconnectForOverload();
-      }
-    }
-  }
-
-  private static boolean isLargeHub(Connection connection) {
-    return connection.getBatteryCount() > MAX_SUSPENDED_BATTERY_COUNT;
   }
 
   /** Keeps one connection, because only a read updates the lag. */
@@ -234,7 +174,7 @@ final class OverloadController {
     Iterator<Connection> newestFirst = active.reversed().iterator();
     while (active.size() > Math.max(1, capacity) && newestFirst.hasNext()) {
       Connection connection = newestFirst.next();
-      if (!isLargeHub(connection)) {
+      if (!HubShedder.isLargeHub(connection)) {
         newestFirst.remove();
         suspended.add(connection);
         connection.setSuspended(true);

@@ -27,11 +27,16 @@ class HubOverloadTest {
     }
 
     @Override
-    public void setSuspended(boolean isSuspended) {}
+    public void setSuspended(boolean isSuspended) {
+      rotation.remove(this);
+      if (!isSuspended) {
+        rotation.addLast(this);
+      }
+    }
 
     @Override
     public void disconnectForOverload() {
-      rotation.remove(this);
+      connectionCount--;
       availableWork -= DETACHMENT_WORK;
       disconnectionCount++;
     }
@@ -43,10 +48,11 @@ class HubOverloadTest {
   private long readCount;
   private long workCount;
   private double availableWork;
+  private int connectionCount;
   private int disconnectionCount;
 
   @ParameterizedTest
-  @CsvSource({"0.9, 0.8", "0.5, 0.4"})
+  @CsvSource({"0.9, 0.8", "0.5, 0.4", "0.2, 0.12"})
   void keepsTheHubsThatItCanServeAndReadmitsTheOthers(double cpuShare, double minMeanShare) {
     runLoop(30_000, HUB_COUNT, 3);
 
@@ -83,7 +89,8 @@ class HubOverloadTest {
     long servedCount = 0;
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
       nowMillis += TICK_MILLIS;
-      while (rotation.size() < hubCount && controller.admitConnection()) {
+      while (connectionCount < hubCount && controller.admitConnection()) {
+        connectionCount++;
         rotation.addLast(new Hub());
         controller.addConnection(rotation.getLast());
       }

@@ -1,8 +1,8 @@
 package com.rubicell.gateway.delivery;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * The setpoints that a battery may follow instead of the last confirmed one. One is
@@ -28,8 +28,10 @@ final class EarlierSetpoints {
     return false;
   }
 
-  LongStream streamIndexes() {
-    return Arrays.stream(values, 0, count).map(Math::abs);
+  void copyIndexes(LongSet target) {
+    for (int position = 0; position < count; position++) {
+      target.add(Math.abs(values[position]));
+    }
   }
 
   void addReplaced(long setpointIndex) {

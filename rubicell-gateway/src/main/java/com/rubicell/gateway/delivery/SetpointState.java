@@ -4,6 +4,7 @@ import static com.rubicell.gateway.delivery.SessionTiming.ANSWER_TIMEOUT_MILLIS;
 import static com.rubicell.gateway.delivery.SessionTiming.NO_TIME;
 
 import com.rubicell.model.battery.ConfirmationResult;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -159,15 +160,15 @@ final class SetpointState {
 
   /** Returns every setpoint of this session that the battery may follow, or be about to. */
   long[] listPossibleIndexes() {
-    LongStream.Builder indexes =
-        LongStream.builder().add(appliedIndex).add(sent.getSetpointIndex());
+    var indexes = new LongArraySet(4);
+    earlier.copyIndexes(indexes);
+    indexes.add(appliedIndex);
+    indexes.add(sent.getSetpointIndex());
     for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
       indexes.add(attempt.setpointIndex);
     }
-    return LongStream.concat(earlier.streamIndexes(), indexes.build())
-        .filter(index -> index != 0)
-        .distinct()
-        .toArray();
+    indexes.remove(0);
+    return indexes.toLongArray();
   }
 
   /** Makes the sender compare the battery with the current setpoints again. */

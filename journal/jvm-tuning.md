@@ -78,3 +78,58 @@ Wrong guess: that the class archives' 66 MB are shared too. The JVM relocates th
 `ArchiveRelocationMode=0` moved about 33 MB a process to shared pages, but all 66 MB stayed resident, and it gives up address randomization.
 
 **10 GB and 4.4 cores are missed.** By estimate, all the rejected variants together would save 2 GB. Idle timers were not examined.
+
+## Collectors and inlining
+
+With 2,000,000 connections, gateways spent 7 to 13 cores in C2 minutes after their start, and ZGC took 0.11 to 0.15 of each core in a storm. Nodes of one role got
+different options within one run of `stress --scale 0.4`, so that they shared the load and the machine's noise. Each gateway had 12,000 connections. Differences
+of the node thread under 5% are noise.
+
+| Gateway | Node thread, ms a second | Collector, CPU-s in 130 s | C2, CPU-s | Resident MB |
+|---|---|---|---|---|
+| ZGC, as before | 281 | 9.9 | 13.7 | 461 |
+| G1, huge pages, compressed pointers and compact headers | 255 | 1.3 | 12.9 | 614 |
+| The same with the default trap limits | 256 | 1.3 | 17.5 | 661 |
+| The same as the second, with huge pages for `malloc` and two arenas | 267 | 1.5 | 12.7 | 621 |
+| The same as the second, with less inlining, fewer loop passes and no escape analysis | 264 | 1.3 | 6.4 | 574 |
+| Serial, otherwise as the second | 279 | 0.7 | 13.8 | 394 |
+
+- **Gateways run G1.** A steady gateway pauses for 5 to 10 ms every 10 s, and one in a storm for about 25 ms every 600 handshakes. Serial would need a full collection of
+  hundreds of milliseconds sooner or later. These hosts give no huge pages to ZGC's shared memory.
+- **Replicas and api nodes stay on ZGC.** A metering replica under G1 paused for 215 ms on a busy machine, which is three election timeouts. Api nodes under G1 saved 0.04 cores each, and kept
+  twice the memory after an import.
+- **Every node inlines less.** Behind hubs, where nearly all time is Java's, the limits alone took C2 from 8.4 to 5.1 CPU-s, and the node thread went from 109 to 97 ms a second.
+  Dropping loop passes and escape analysis gained nothing more. No deoptimization repeated more than twice.
+- **No node uses the class archive,** except on a small machine. It fits only one object layout, and kept 50 MB resident.
+
+Three alternating runs of 2,000,000 batteries behind hubs, with a site paused, compared the first version of these options with `24dd7aae` on an idle 32-core machine:
+
+| | Before | After |
+|---|---|---|
+| Resident GB | 38.7, 39.7, 40.4 | 27.8, 29.4, 28.9 |
+| Of that, gateways; settlers | 12.3 to 13.0; 8.6 to 11.8 | 8.7 to 8.9; 2.2 to 2.7 |
+| C2, cores | 2.7, 2.2, 2.2 | 1.4, 1.6, 1.4 |
+| Gateways' collectors, cores | 1.2, 0.9, 0.8 | **3.1, 3.0, 2.9** |
+| Gateways' node threads, cores | 6.2, 5.8, 5.7 | 6.4, 6.2, 6.0 |
+
+**Wrong guess:** that what wins with single batteries wins behind hubs. That version shrank the heap to just above the occupancy at which marking starts, so marking never ended.
+With a fixed threshold above that occupancy, a smaller run had 2 cycles instead of 9 to 11. Two costs remain. Each reference that is stored in a session dirties a card,
+which takes 3.5 µs to refine, and 90,000 batteries dirtied 14,000 a second. And young pauses take 15 to 20 ms at that size, and 50 to 100 ms while hubs attach.
+Sessions whose changing fields are primitive would remove the first.
+
+Dispatch replicas still hold 10 GB of that, because each [reserves 900 bytes a battery](leader-thread.md). Their live data was 220 to 370 bytes.
+
+### The ahead-of-time cache
+
+The best case was measured: a cache with method profiles, recorded by a real gateway in a 100 s run. Two runs each had two gateways with it and two without, with 4,500 connections each.
+
+| | With the cache | Without |
+|---|---|---|
+| C2; C1, CPU-s in all | 7.9 to 9.1; 1.9 to 2.1 | 8.0 to 8.5; 2.9 to 3.0 |
+| C2 from 10 to 24 s into the workload, ms a second | 5 to 11 | 27 to 48 |
+| Handshake threads, CPU-s | 5.3 to 5.8 | 6.1 to 7.1 |
+| Node thread from 0 to 10 s, ms a second | 115 to 131 | 115 to 125 |
+
+**Not kept.** JDK 25 stores profiles and no code, so it moves compilation earlier without reducing it. A cache fits one JDK build, class path and collector family, so each host
+would have to train its own under load. A JDK that caches compiled code would change this verdict. Several gateways in one process would compile once, but would share pauses and
+failures, and were not built: with less inlining, a gateway compiles for about 8 CPU-s in its life.

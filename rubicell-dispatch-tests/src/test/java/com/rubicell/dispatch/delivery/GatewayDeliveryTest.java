@@ -34,11 +34,12 @@ final class GatewayDeliveryTest {
     assertTrue(battery.receivedSetpointCount <= 4, "received " + battery.receivedSetpointCount);
   }
 
-  @Test
-  void sharedBottleneckStopsCausingExpiriesAndLimitIsLiftedWithoutIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {120_000, 160_000, 200_000, 240_000, 300_000})
+  void sharedBottleneckStopsCausingExpiriesAndLimitIsLiftedWithoutIt(int bottleneckNanos) {
     DeliveryCluster distant = new DeliveryCluster(1, 2_000, 30);
     TestGateway gateway = distant.gateways.get(0);
-    gateway.bottleneckNanos = 200_000;
+    gateway.bottleneckNanos = bottleneckNanos;
     long earlierExpiredCount = 0;
     for (int watts = 1; watts <= 6; watts++) {
       earlierExpiredCount = gateway.delivery.getStatistics().expiredCount();

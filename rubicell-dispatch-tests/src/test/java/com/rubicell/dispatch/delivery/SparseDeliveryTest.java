@@ -29,17 +29,6 @@ final class SparseDeliveryTest {
   }
 
   @Test
-  void shortLinkSharesTheDeadlineOfALongOne() {
-    cluster.batteries.get(2).delayMillis = 90;
-    cluster.runForMillis(40_000);
-    battery.delayMillis = 120;
-    cluster.submitInstruction(0, 1000);
-    cluster.runForMillis(130);
-
-    assertEquals(1000, battery.getPowerWatts());
-  }
-
-  @Test
   void halfOpenSessionDoesNotReportARunningBatteryAsIdle() {
     cluster.submitInstruction(0, 0);
     cluster.runForMillis(4000);

@@ -63,7 +63,8 @@ final class InFlightSetpoints {
     int row = session.row;
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
-    long deadlineMillis = selectDeadlineMillis(link, batch, nowMillis);
+    long deadlineMillis =
+        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link, nowMillis));
     long previousEndMillis = clock.toGatewayMillis(session.state.sent.getEndMillis());
     session.region.totals.beginMonitorChange(session);
     if (session.state.getAppliedIndex() != 0 && previousEndMillis < nowMillis) {
@@ -94,20 +95,6 @@ final class InFlightSetpoints {
     limiter.recordSent(nowMillis);
     sentCount++;
     return sink.sendSetpoint(session, setpoint);
-  }
-
-  /**
-   * The barrier waits for a batch's latest deadline, so the shorter links get it too, and fewer of
-   * their setpoints expire. The long window of a resend or an unmeasured link is not shared,
-   * because that one setpoint is usually answered much earlier.
-   */
-  private long selectDeadlineMillis(BatteryLink link, SetpointBatch batch, long nowMillis) {
-    long deadlineMillis =
-        Math.max(nowMillis + computeWindowMillis(link, nowMillis), batch.sharedDeadlineMillis);
-    if (link.isMeasured() && !link.hasFailed()) {
-      batch.sharedDeadlineMillis = deadlineMillis;
-    }
-    return Math.min(deadlineMillis, clock.getGrantDeadlineMillis());
   }
 
   /**

@@ -73,7 +73,10 @@ final class SendLimiter {
     if (answerCount >= MIN_ANSWER_COUNT && expiredCount * (long) THRESHOLD_DIVISOR >= capacity) {
       bottleneckCount = capacity;
       setpointsPerInterval = Math.min(setpointsPerInterval, capacity) * 7 / 8;
-    } else if (hasWaited && !hasQueue) {
+    } else if (hasWaited && hasQueue) {
+      bottleneckCount = capacity;
+      setpointsPerInterval = Math.min(setpointsPerInterval, capacity);
+    } else if (hasWaited) {
       // As in TCP CUBIC, the limit grows most slowly near the rate of the last congestion.
       setpointsPerInterval +=
           Math.min(setpointsPerInterval / 8, Math.abs(setpointsPerInterval - bottleneckCount) / 4)

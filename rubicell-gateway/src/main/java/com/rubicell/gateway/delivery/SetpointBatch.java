@@ -21,9 +21,6 @@ final class SetpointBatch {
   /** The batteries whose outcome depends on a continuation that they may not have honoured. */
   final BitSet unverifiedRows = new BitSet();
 
-  /** No further setpoint gets an earlier deadline. */
-  long sharedDeadlineMillis;
-
   private final DeadlineCounter deadlines;
   private final BitSet applied = new BitSet();
   private final BitSet unconfirmed = new BitSet();

@@ -31,3 +31,9 @@ Messages may be reordered anyway. The same check records who still uses an old c
 ## What it cannot do
 
 The thief of a key can forge a device certificate with any serial number, and renew it by EST during the overlap. The renewing node has nothing that the thief lacks, so only `issue-batch` excludes that.
+
+## Under load
+
+A local cluster of five dispatch replicas and two gateways ran on 4 shared cores, with 500 to 1,000 simulated TLS batteries and 20 instructions a second. After `move-clients`, the operator connected again with its new
+certificate, and a second fleet with new certificates took over from the first. In one run, the four steps saw 1,138 instructions. None was refused, the slowest took 40 ms (36 ms before the rotation), and the leader did not change.
+The links needed 16 s to move. `AuthorityRotationTest` moves a device by EST, with curl and Mosquitto.

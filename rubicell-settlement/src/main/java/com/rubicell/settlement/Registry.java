@@ -20,7 +20,6 @@ import com.rubicell.settlement.period.EnergyLimits;
 import com.rubicell.settlement.period.PeriodFleet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -211,7 +210,9 @@ public final class Registry {
         Arrays.stream(retirement.batteryIndexes()).forEach(battery -> expectedCounts[battery] = 0);
       }
     }
-    int[] partitionKeys = assignPartitionKeys(regionIndexes);
+    int[] partitionKeys = new int[regionIndexes.length];
+    Arrays.setAll(
+        partitionKeys, i -> PeriodFleet.encodePartitionKey(regionIndexes[i], shards.getInt(i)));
     return new PeriodFleet(
         regionIds,
         regionCreationMillis.toLongArray(),
@@ -219,7 +220,6 @@ public final class Registry {
         regionIndexes,
         shards.toIntArray(),
         partitionKeys,
-        findKeyRunEnds(partitionKeys),
         expectedCounts,
         sortBatteries());
   }
@@ -240,35 +240,6 @@ public final class Registry {
       }
     }
     return householdIds;
-  }
-
-  private int[] assignPartitionKeys(int[] regionIndexes) {
-    var keyByRegionAndShard = new Long2IntOpenHashMap();
-    int[] keys = new int[regionIndexes.length];
-    long previousPair = -1;
-    int key = 0;
-    for (int battery = 0; battery < keys.length; battery++) {
-      long pair =
-          ((long) regionIndexes[battery] << Integer.SIZE)
-              | Integer.toUnsignedLong(shards.getInt(battery));
-      if (pair != previousPair) {
-        keyByRegionAndShard.putIfAbsent(pair, battery);
-        key = keyByRegionAndShard.get(pair);
-        previousPair = pair;
-      }
-      keys[battery] = key;
-    }
-    return keys;
-  }
-
-  private static int[] findKeyRunEnds(int[] keys) {
-    int[] runEnds = new int[keys.length];
-    int runEnd = keys.length;
-    for (int battery = keys.length - 1; battery >= 0; battery--) {
-      runEnd = keys[battery] == keys[runEnd - 1] ? runEnd : battery + 1;
-      runEnds[battery] = runEnd;
-    }
-    return runEnds;
   }
 
   private void applyEnrolment(EntryHeader header, Enrolment enrolment) {

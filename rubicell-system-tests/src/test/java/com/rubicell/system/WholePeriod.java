@@ -46,6 +46,9 @@ public final class WholePeriod implements Callable<Integer> {
   @Option(names = "--shards")
   private int shardCount = 4;
 
+  @Option(names = "--layout", description = "The order of the fleet: ${COMPLETION-CANDIDATES}.")
+  private SyntheticFleet.Layout layout = SyntheticFleet.Layout.SHUFFLED;
+
   @Option(names = "--settlers")
   private int settlerCount = 1;
 
@@ -146,7 +149,8 @@ public final class WholePeriod implements Callable<Integer> {
             Ruleset.createDefault(Ruleset.LATEST_ALGORITHM_VERSION, 60),
             entry -> seeders.get(entry.header().journalId()).addEntry(entry));
     journals.useCurrentEntryTypes();
-    new SyntheticFleet(journals, PERIOD_SECONDS, batteryCount, 1).streamPeriod(period, () -> {});
+    new SyntheticFleet(journals, PERIOD_SECONDS, batteryCount, 1, layout)
+        .streamPeriod(period, () -> {});
     for (JournalSeeder seeder : seeders) {
       seeder.finishReplicas();
     }

@@ -44,7 +44,7 @@ public final class LivePeriod {
                 BundleSigner.CLUSTER_ID, PERIOD_SECONDS, PERIOD * PERIOD_SECONDS, shardCount),
             Ruleset.createDefault(Ruleset.LATEST_ALGORITHM_VERSION, 60),
             settler::appendEntry);
-    new SyntheticFleet(journals, PERIOD_SECONDS, batteryCount, 1)
+    new SyntheticFleet(journals, PERIOD_SECONDS, batteryCount, 1, SyntheticFleet.Layout.SHUFFLED)
         .streamPeriod(PERIOD, this::replayEntries);
     journals.sealPeriods(PERIOD);
     long startNanos = System.nanoTime();

@@ -11,14 +11,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The instructions and readings of a whole fleet under stress: 40 regions of unequal size, 2,000
+ * The instructions and readings of a whole fleet under stress: regions of unequal size, 2,000
  * instructions a minute with their setpoints, and one reading a second from every battery, batched
  * as a metering leader batches them.
  */
 public final class SyntheticFleet {
-  private static final int REGION_COUNT = 40;
+  private static final int ENROLMENT_ROW_COUNT = 1000;
   private static final int INSTRUCTION_INTERVAL_MILLIS = 30;
   private static final int BATCH_MILLIS = 400;
   private static final int NOISE_JOULES = 25;
@@ -35,12 +36,27 @@ public final class SyntheticFleet {
   private final int shardCount;
   private final SplittableRandom random;
 
-  /** The first battery of each (region, shard), in that order, and the battery count last. */
-  private final int[] runStarts;
-
+  private final int regionCount;
+  private final int[] regionByBattery;
+  private final int[][] batteriesByRegion;
+  private final int[][] batteriesByShard;
   private final int[] availabilityByBattery;
   private final int[] reportingPhaseMillis;
-  private final Level[] currentLevels = new Level[REGION_COUNT];
+  private final Level[] currentLevels;
+
+  /** The order of the fleet file, which decides the batteries' indexes. */
+  public enum Layout {
+    /** 40 regions, each with consecutive indexes. */
+    SORTED(40),
+    /** 330 regions in random order, as when homes are enrolled one by one. */
+    SHUFFLED(330);
+
+    private final int regionCount;
+
+    Layout(int regionCount) {
+      this.regionCount = regionCount;
+    }
+  }
 
   /** The payload of one metering entry. */
   public record Batch(int shard, byte[] payload) {}
@@ -53,26 +69,69 @@ public final class SyntheticFleet {
   /** Enrols {@code batteryCount} batteries in {@code journals}, which has none yet. */
   public SyntheticFleet(
       SyntheticJournals journals, int periodSeconds, int batteryCount, long seed) {
+    this(journals, periodSeconds, batteryCount, seed, Layout.SORTED);
+  }
+
+  public SyntheticFleet(
+      SyntheticJournals journals, int periodSeconds, int batteryCount, long seed, Layout layout) {
+    regionCount = layout.regionCount;
     this.journals = journals;
     this.periodSeconds = periodSeconds;
     shardCount = journals.getShardCount();
     random = new SplittableRandom(seed);
     availabilityByBattery = random.ints(batteryCount, 0, AVAILABLE_WATTS.length).toArray();
     reportingPhaseMillis = random.ints(batteryCount, 0, 1000).toArray();
-    long runCount = (long) REGION_COUNT * shardCount;
-    runStarts = new int[(int) runCount + 1];
-    Arrays.setAll(
-        runStarts,
-        run -> (int) ((runCount + 4L * run) * run * batteryCount / (5 * runCount * runCount)));
-    for (int run = 0; run < runCount; run++) {
-      journals.enrolBatteries(
-          "region-" + run / shardCount,
-          run % shardCount,
-          runStarts[run + 1] - runStarts[run],
-          0,
-          RATING);
+    regionByBattery = new int[batteryCount];
+    int[] shardByBattery = new int[batteryCount];
+    if (layout == Layout.SORTED) {
+      enrolSortedFleet(shardByBattery);
+    } else {
+      enrolShuffledFleet(shardByBattery);
     }
+    batteriesByRegion = groupBatteries(regionByBattery, regionCount);
+    batteriesByShard = groupBatteries(shardByBattery, shardCount);
+    currentLevels = new Level[regionCount];
     Arrays.fill(currentLevels, new Level(0, 0));
+  }
+
+  private void enrolSortedFleet(int[] shardByBattery) {
+    long runCount = (long) regionCount * shardCount;
+    int start = 0;
+    for (int run = 0; run < runCount; run++) {
+      long next = run + 1L;
+      int end =
+          (int) ((runCount + 4 * next) * next * shardByBattery.length / (5 * runCount * runCount));
+      journals.enrolBatteries(
+          "region-" + run / shardCount, run % shardCount, end - start, 0, RATING);
+      Arrays.fill(regionByBattery, start, end, run / shardCount);
+      Arrays.fill(shardByBattery, start, end, run % shardCount);
+      start = end;
+    }
+  }
+
+  /** The first batteries create the regions. Shards get runs of batteries, as from an import. */
+  private void enrolShuffledFleet(int[] shardByBattery) {
+    for (int region = 0; region < regionCount; region++) {
+      regionByBattery[journals.enrolBatteries("region-" + region, 0, 1, 0, RATING)] = region;
+    }
+    for (int start = regionCount; start < shardByBattery.length; start += ENROLMENT_ROW_COUNT) {
+      int end = Math.min(shardByBattery.length, start + ENROLMENT_ROW_COUNT);
+      int shard = start / ENROLMENT_ROW_COUNT % shardCount;
+      for (int battery = start; battery < end; battery++) {
+        regionByBattery[battery] =
+            Math.min(random.nextInt(regionCount), random.nextInt(regionCount));
+        shardByBattery[battery] = shard;
+      }
+      journals.enrolBatteries(Arrays.copyOfRange(regionByBattery, start, end), shard, RATING);
+    }
+  }
+
+  private static int[][] groupBatteries(int[] groupByBattery, int groupCount) {
+    List<IntStream.Builder> groups = Stream.generate(IntStream::builder).limit(groupCount).toList();
+    for (int battery = 0; battery < groupByBattery.length; battery++) {
+      groups.get(groupByBattery[battery]).add(battery);
+    }
+    return groups.stream().map(group -> group.build().toArray()).toArray(int[][]::new);
   }
 
   /** Journals the period's instructions, and returns its readings for the caller to journal. */
@@ -114,7 +173,7 @@ public final class SyntheticFleet {
         new MeasuredBaseline(
             SyntheticJournals.CALLER,
             period,
-            IntStream.range(0, REGION_COUNT)
+            IntStream.range(0, regionCount)
                 .mapToObj(region -> new Measurement(region, 0, startSecond - 12, startSecond - 2))
                 .toList()));
   }
@@ -137,8 +196,9 @@ public final class SyntheticFleet {
     var plans = new ArrayList<PlannedInstruction>();
     for (int millis = 0; millis < periodSeconds * 1000; millis += INSTRUCTION_INTERVAL_MILLIS) {
       int draw = random.nextInt(100);
-      int regionCount = draw == 0 ? REGION_COUNT : draw < 10 ? 4 : 1;
-      int[] regions = random.ints(0, REGION_COUNT).distinct().limit(regionCount).sorted().toArray();
+      int selectedCount = draw == 0 ? regionCount : draw < 10 ? 4 : 1;
+      int[] regions =
+          random.ints(0, regionCount).distinct().limit(selectedCount).sorted().toArray();
       plans.add(new PlannedInstruction(random.nextInt(-800, 801), regions));
     }
     return plans;
@@ -168,7 +228,7 @@ public final class SyntheticFleet {
         currentLevels[region] = new Level(index, plan.permille());
       }
     }
-    var levels = new Level[REGION_COUNT];
+    var levels = new Level[regionCount];
     Arrays.setAll(
         levels,
         region -> new Level(currentLevels[region].instructionIndex(), meanPermille[region]));
@@ -181,10 +241,9 @@ public final class SyntheticFleet {
     var splits = new ArrayList<RegionSplit>();
     for (int region : plan.regions()) {
       int[] codes =
-          Arrays.copyOfRange(
-              availabilityByBattery,
-              runStarts[region * shardCount],
-              runStarts[(region + 1) * shardCount]);
+          Arrays.stream(batteriesByRegion[region])
+              .map(battery -> availabilityByBattery[battery])
+              .toArray();
       byte[] column =
           IntColumn.encodeDictionary(dictionary, dictionary.length, codes, codes.length);
       long watts = IntColumn.sumValues(column);
@@ -196,20 +255,17 @@ public final class SyntheticFleet {
   private Batch encodeBatch(int shard, int startMillis, Level[][] levelsBySecond, long seed) {
     var builder = new ReadingBatchBuilder();
     var noise = new SplittableRandom(seed);
-    for (int region = 0; region < REGION_COUNT; region++) {
-      int run = region * shardCount + shard;
-      for (int battery = runStarts[run]; battery < runStarts[run + 1]; battery++) {
-        int second = Math.ceilDiv(startMillis - reportingPhaseMillis[battery], 1000);
-        if (second < periodSeconds
-            && second * 1000 + reportingPhaseMillis[battery] < startMillis + BATCH_MILLIS) {
-          Level level = levelsBySecond[second][region];
-          int joules = AVAILABLE_WATTS[availabilityByBattery[battery]] * level.permille() / 1000;
-          builder.addReading(
-              battery,
-              second,
-              joules + noise.nextInt(-NOISE_JOULES, NOISE_JOULES + 1),
-              level.instructionIndex());
-        }
+    for (int battery : batteriesByShard[shard]) {
+      int second = Math.ceilDiv(startMillis - reportingPhaseMillis[battery], 1000);
+      if (second < periodSeconds
+          && second * 1000 + reportingPhaseMillis[battery] < startMillis + BATCH_MILLIS) {
+        Level level = levelsBySecond[second][regionByBattery[battery]];
+        int joules = AVAILABLE_WATTS[availabilityByBattery[battery]] * level.permille() / 1000;
+        builder.addReading(
+            battery,
+            second,
+            joules + noise.nextInt(-NOISE_JOULES, NOISE_JOULES + 1),
+            level.instructionIndex());
       }
     }
     return new Batch(shard, builder.encode());

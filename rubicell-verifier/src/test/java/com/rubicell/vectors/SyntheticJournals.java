@@ -175,6 +175,16 @@ public final class SyntheticJournals {
     return firstIndex;
   }
 
+  /** Enrols one battery in {@code shard} for each of {@code regionIndexes}, which must exist. */
+  public void enrolBatteries(int[] regionIndexes, int shard, BatteryRating rating) {
+    int firstIndex = batteryCount;
+    var batteries = new ArrayList<Enrolment.Battery>();
+    for (int regionIndex : regionIndexes) {
+      batteries.add(new Enrolment.Battery("battery-" + batteryCount++, regionIndex, shard, rating));
+    }
+    appendEntry(new Enrolment(CALLER, 0, List.of(), firstIndex, batteries));
+  }
+
   /**
    * Appends an instruction that has no request digest, and returns its index. {@code regions}
    * ascend by index. It is a span instruction if the span rule is in force, and a placeholder if it

@@ -31,7 +31,6 @@ public final class ReadingBatch {
   private final ReadingColumnReader columns = new ReadingColumnReader();
   private int readingCount;
   private int groupCount;
-  private boolean hasAscendingBatteries;
   private byte[] earlyPayload = NO_PAYLOAD;
   private int[] batteryIndexes = new int[0];
   private int[] secondOffsets = new int[0];
@@ -54,7 +53,6 @@ public final class ReadingBatch {
     readingCount = (int) Varints.readVarint(input, "reading count", MAX_READING_COUNT);
     groupCount = (int) Varints.readVarint(input, "group count", readingCount);
     ensureCapacity();
-    hasAscendingBatteries = true;
     long instructionIndex = 0;
     int start = 0;
     for (int group = 0; group < groupCount; group++) {
@@ -104,11 +102,6 @@ public final class ReadingBatch {
 
   public int[] getBatteryIndexes() {
     return batteryIndexes;
-  }
-
-  /** Returns true only if the battery indexes never decrease within a group. */
-  public boolean hasAscendingBatteries() {
-    return hasAscendingBatteries;
   }
 
   /** Returns each reading's second, counted from the start of the period. */
@@ -180,11 +173,9 @@ public final class ReadingBatch {
     int[] seconds = secondOffsets;
     int batteryIndex = 0;
     int secondOffset = -1;
-    int deltaSigns = 0;
     for (int i = start; i < end; i++) {
       int batteryDelta = batteries[i];
       batteryIndex += batteryDelta;
-      deltaSigns |= batteryDelta;
       secondOffset = seconds[i] + (batteryDelta == 0 ? secondOffset + 1 : 0);
       // Both sums start from a value that is not negative, so an overflow is negative.
       if ((batteryIndex | secondOffset) < 0 || secondOffset >= periodSeconds) {
@@ -201,7 +192,6 @@ public final class ReadingBatch {
       batteries[i] = batteryIndex;
       seconds[i] = secondOffset;
     }
-    hasAscendingBatteries &= deltaSigns >= 0;
   }
 
   private void ensureCapacity() {

@@ -26,6 +26,10 @@ public final class AssessmentPlan {
   private final int slotCount;
   private final List<RegionPlan> regions;
   private final EnergyLimits limits;
+
+  /** A batch has few seconds and many regions, so it reads few cache lines in this order. */
+  private final byte[][] slotsBySecondAndRegion;
+
   private final int[] batteryCountByRegion;
   private final int[] offlineCountByRegion;
 
@@ -65,6 +69,13 @@ public final class AssessmentPlan {
                   Deviations.compute(
                       ruleset, interval, baseline, schedules.get(region).acceptedSpans()));
             });
+    slotsBySecondAndRegion = new byte[interval.seconds()][regions.size()];
+    for (int region = 0; region < regions.size(); region++) {
+      byte[] slotBySecond = regions.get(region).slotBySecond();
+      for (int second = 0; second < slotBySecond.length; second++) {
+        slotsBySecondAndRegion[second][region] = slotBySecond[second];
+      }
+    }
     batteryCountByRegion = new int[schedules.size()];
     for (int battery = 0; battery < fleet.getBatteryCount(); battery++) {
       if (limits.startSeconds()[battery] < interval.seconds()) {
@@ -109,6 +120,10 @@ public final class AssessmentPlan {
 
   RegionPlan getRegion(int regionIndex) {
     return regions.get(regionIndex);
+  }
+
+  byte[][] getSlotsBySecondAndRegion() {
+    return slotsBySecondAndRegion;
   }
 
   int getRegionCount() {

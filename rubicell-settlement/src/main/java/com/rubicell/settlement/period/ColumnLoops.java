@@ -4,31 +4,51 @@ package com.rubicell.settlement.period;
 final class ColumnLoops {
   private ColumnLoops() {}
 
-  /** Searches ascending {@code batteries}, of which the first is below {@code minimum}. */
-  static int findFirstAtLeast(int[] batteries, int start, int limit, int minimum) {
-    if (batteries[limit - 1] < minimum) {
-      return limit;
+  /**
+   * Writes the region of each battery to {@code regions}, from its offset 0. Returns false unless
+   * each has one of {@code partitionKeys} with {@code shard}.
+   */
+  static boolean gatherRegions(
+      int[] batteries, int start, int end, int[] partitionKeys, int shard, int[] regions) {
+    int mismatchBits = 0;
+    for (int offset = start; offset < end; offset++) {
+      int battery = batteries[offset];
+      if (battery >= partitionKeys.length) {
+        return false;
+      }
+      int key = partitionKeys[battery];
+      mismatchBits |= key ^ shard;
+      regions[offset - start] = key >> PeriodFleet.SHARD_BITS;
     }
-    int low = start;
-    for (int length = limit - start; length > 1; length -= length >>> 1) {
-      int middle = low + (length >>> 1);
-      low = batteries[middle] < minimum ? middle : low;
-    }
-    return low + 1;
+    return mismatchBits >= 0
+        && shard >> PeriodFleet.SHARD_BITS == 0
+        && mismatchBits << (Integer.SIZE - PeriodFleet.SHARD_BITS) == 0;
   }
 
-  /**
-   * Returns an upper bound, below twice the maximum, of the seconds' distance from the first in
-   * {@code direction}.
-   */
-  static int boundDistance(int[] seconds, int start, int end, int direction) {
-    int firstSecond = seconds[start];
-    int distanceBits = 0;
+  /** Returns the bits in which any of the values differs from the first. */
+  static int findDifferingBits(int[] values, int start, int end) {
+    int first = values[start];
+    int bits = 0;
     for (int offset = start; offset < end; offset++) {
-      int distance = (seconds[offset] - firstSecond) * direction;
-      distanceBits |= distance & ~(distance >> 31);
+      bits |= values[offset] ^ first;
     }
-    return distanceBits;
+    return bits;
+  }
+
+  static int findMinimum(int[] values, int start, int end) {
+    int minimum = Integer.MAX_VALUE;
+    for (int offset = start; offset < end; offset++) {
+      minimum = Math.min(minimum, values[offset]);
+    }
+    return minimum;
+  }
+
+  static int findMaximum(int[] values, int start, int end) {
+    int maximum = Integer.MIN_VALUE;
+    for (int offset = start; offset < end; offset++) {
+      maximum = Math.max(maximum, values[offset]);
+    }
+    return maximum;
   }
 
   /** Returns the sum of the energies. */
@@ -40,32 +60,5 @@ final class ColumnLoops {
       sum += joules;
     }
     return sum;
-  }
-
-  static long addToWordsBySecond(
-      int[] batteries,
-      int[] seconds,
-      int[] energies,
-      int start,
-      int end,
-      int minSecond,
-      long[][] wordsBySecond) {
-    long sum = 0;
-    for (int offset = start; offset < end; offset++) {
-      long joules = energies[offset];
-      wordsBySecond[seconds[offset] - minSecond][batteries[offset]] +=
-          ReadingWord.encodeReading(joules);
-      sum += joules;
-    }
-    return sum;
-  }
-
-  static long sumSecond(int[] seconds, int[] energies, int start, int end, int second) {
-    long joules = 0;
-    for (int offset = start; offset < end; offset++) {
-      int equalityMask = ((seconds[offset] ^ second) - 1) >> 31;
-      joules += energies[offset] & equalityMask;
-    }
-    return joules;
   }
 }

@@ -39,20 +39,16 @@ public final class CountedReadings {
     getMasks(secondOffset)[batteryIndex] &= ~(1 << secondOffset);
   }
 
-  /**
-   * Adds the pairs of two columns until one is present, and returns its offset or {@code end}. The
-   * seconds lie in {@code [minSecond, maxSecond]}, which spans at most two blocks.
-   */
-  int addWhileAbsent(
-      int[] batteries, int[] seconds, int start, int end, int minSecond, int maxSecond) {
-    int[] masks = getMasks(minSecond);
+  /** Adds the pairs of two columns until one is present, and returns its offset or {@code end}. */
+  int addWhileAbsent(int[] batteries, int[] seconds, int start, int end) {
     int offset = start;
-    if (minSecond / BLOCK_SECONDS != maxSecond / BLOCK_SECONDS) {
+    if (ColumnLoops.findDifferingBits(seconds, start, end) >= BLOCK_SECONDS) {
       while (offset < end && add(batteries[offset], seconds[offset])) {
         offset++;
       }
       return offset;
     }
+    int[] masks = getMasks(seconds[start]);
     for (; offset < end; offset++) {
       int mask = masks[batteries[offset]];
       int newMask = mask | (1 << seconds[offset]);

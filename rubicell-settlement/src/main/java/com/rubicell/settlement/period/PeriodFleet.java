@@ -7,9 +7,8 @@ import java.util.List;
  *
  * @param regionIds by region index
  * @param regionCreationMillis by region index, the time of the entry that first named the region
- * @param batteryIds by battery index, like the next five components
- * @param partitionKeys equal for batteries with the same region and the same shard
- * @param keyRunEnds the next battery index with another partition key, or the battery count
+ * @param batteryIds by battery index, like the next four components
+ * @param partitionKeys the region and the shard, as {@link #encodePartitionKey} packs them
  * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
  * @param indexesSortedById the battery indexes in ascending order of id
  */
@@ -20,9 +19,17 @@ public record PeriodFleet(
     int[] regionIndexes,
     int[] shards,
     int[] partitionKeys,
-    int[] keyRunEnds,
     int[] expectedReadingCounts,
     int[] indexesSortedById) {
+
+  static final int SHARD_BITS = 10;
+
+  /** Returns a negative key for values that do not fit, whose readings take a slower path. */
+  public static int encodePartitionKey(int regionIndex, int shard) {
+    return (shard >>> SHARD_BITS | regionIndex >>> (Integer.SIZE - 1 - SHARD_BITS)) == 0
+        ? regionIndex << SHARD_BITS | shard
+        : -1;
+  }
 
   public int getBatteryCount() {
     return regionIndexes.length;

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * line, which is checked. Not thread-safe; threads fill one instance each and {@link #merge} them.
  */
 public final class ReadingTotals {
-  /** The most seconds for which a vectorized pass each beats one scalar pass. */
-  private static final int MAX_PASS_COUNT = 8;
+  /** A block's columns, and the cache lines of its batteries, stay in the first-level cache. */
+  private static final int BLOCK_READING_COUNT = 256;
 
   /** The arrays by battery come first in {@link #listSums}. */
   private static final int BATTERY_SUM_COUNT = 3;
@@ -44,10 +44,15 @@ public final class ReadingTotals {
   private final @Nullable WindowSums windowSums;
   private final EarlyReadings earlyReadings;
 
-  /** The words to which each second of the current run adds. */
-  private final long[][] wordsByRunSecond = new long[MAX_PASS_COUNT][];
+  /** The region of each reading of the current block. */
+  private final int[] blockRegions = new int[BLOCK_READING_COUNT];
+
+  private final CachedLine[] cachedLineByRegion;
 
   private long duplicateCount;
+
+  /** The line of the last instruction that a region's reading named. */
+  private record CachedLine(long instructionIndex, int index, int startSecond, int endSecond) {}
 
   private record Snapshot(
       List<byte[]> countedReadings,
@@ -81,6 +86,8 @@ public final class ReadingTotals {
             [windowSums == null ? Math.multiplyExact(fleet.regionIds().size(), periodSeconds) : 0];
     deliveredJoulesByLine = new long[attribution.getLineCount()];
     ineligibleJoulesByRegion = new long[fleet.regionIds().size()];
+    cachedLineByRegion = new CachedLine[fleet.regionIds().size()];
+    Arrays.fill(cachedLineByRegion, new CachedLine(-1, Attribution.NO_LINE, 0, 0));
   }
 
   /**
@@ -180,9 +187,13 @@ public final class ReadingTotals {
     corrections.correctBatch(batch);
     for (int group = 0; group < batch.getGroupCount(); group++) {
       int end = batch.getGroupEnd(group);
-      int offset = batch.getGroupStart(group);
-      while (offset < end) {
-        offset = addRun(shard, batch, batch.getInstructionIndex(group), offset, end);
+      for (int start = batch.getGroupStart(group); start < end; start += BLOCK_READING_COUNT) {
+        addBlock(
+            shard,
+            batch,
+            batch.getInstructionIndex(group),
+            start,
+            Math.min(end, start + BLOCK_READING_COUNT));
       }
     }
   }
@@ -269,77 +280,115 @@ public final class ReadingTotals {
   }
 
   /**
-   * Adds the readings from {@code start} that have one region, and returns the next offset.
-   *
-   * <p>A live run has a few nearby seconds and one class. It is summed in separate small loops,
-   * which together take half the time of one fused loop.
+   * Adds readings that name one instruction, in any regions. Each array by battery has its own
+   * small loop, in which the cache misses of scattered batteries overlap.
    */
-  private int addRun(int shard, ReadingBatch batch, long instructionIndex, int start, int limit) {
+  private void addBlock(int shard, ReadingBatch batch, long instructionIndex, int start, int end) {
     int[] batteries = batch.getBatteryIndexes();
     int[] seconds = batch.getSecondOffsets();
     int[] energies = batch.getEnergyJoules();
-    checkEnrolment(shard, batteries[start], start);
-    int region = fleet.regionIndexes()[batteries[start]];
-    int line = attribution.findLine(region, instructionIndex);
-    long[] unattributedWords = selectUnattributedWords(instructionIndex);
-    int runEnd = findRunEnd(batch, start, limit);
-
-    int firstSecond = seconds[start];
-    int minSecond =
-        Math.max(0, firstSecond - ColumnLoops.boundDistance(seconds, start, runEnd, -1));
-    int maxSecond =
-        Math.min(
-            periodSeconds - 1, firstSecond + ColumnLoops.boundDistance(seconds, start, runEnd, 1));
-    boolean isAttributed =
-        minSecond >= attribution.getStartSecond(line) && maxSecond < attribution.getEndSecond(line);
-    boolean isUnattributed =
-        maxSecond < attribution.getStartSecond(line) || minSecond >= attribution.getEndSecond(line);
-    if (maxSecond - minSecond >= MAX_PASS_COUNT
-        || !(isAttributed || isUnattributed)
-        || !eligibility.areAlwaysEligible(batteries, energies, start, runEnd)) {
-      addEachReading(batch, start, runEnd, line, unattributedWords);
-      return runEnd;
+    if (!ColumnLoops.gatherRegions(
+            batteries, start, end, fleet.partitionKeys(), shard, blockRegions)
+        || !eligibility.areAlwaysEligible(batteries, energies, start, end)) {
+      addEachReading(shard, batch, instructionIndex, start, end);
+      return;
     }
-
     int offset = start;
-    while (offset < runEnd) {
-      int end =
-          countedReadings.addWhileAbsent(batteries, seconds, offset, runEnd, minSecond, maxSecond);
-      long joules = addWords(batch, offset, end, region, minSecond, maxSecond);
-      if (!isAttributed) {
-        ColumnLoops.addToWords(batteries, energies, offset, end, unattributedWords);
-      } else if (windowSums != null) {
-        addAttributed(region, line, maxSecond, joules);
-      } else {
-        for (int second = minSecond; second < maxSecond; second++) {
-          long secondJoules = ColumnLoops.sumSecond(seconds, energies, offset, end, second);
-          addAttributed(region, line, second, secondJoules);
-          joules -= secondJoules;
+    while (offset < end) {
+      int duplicateOffset = countedReadings.addWhileAbsent(batteries, seconds, offset, end);
+      if (!addUniformReadings(batch, instructionIndex, offset, duplicateOffset, start)) {
+        if (windowSums == null) {
+          ColumnLoops.addToWords(
+              batteries, energies, offset, duplicateOffset, joulesAndCountByBattery);
+        } else {
+          windowSums.addReadings(
+              batch, offset, duplicateOffset, blockRegions, start, joulesAndCountByBattery);
         }
-        addAttributed(region, line, maxSecond, joules);
+        attributeReadings(batch, instructionIndex, offset, duplicateOffset, start);
       }
-      duplicateCount += end < runEnd ? 1 : 0;
-      offset = end + 1;
+      duplicateCount += duplicateOffset < end ? 1 : 0;
+      offset = duplicateOffset + 1;
     }
-    return runEnd;
   }
 
-  /** Adds eligible readings of one region to their words, and returns the sum of the energies. */
+  /**
+   * Adds eligible readings in one pass if they share their region, their words and their class, as
+   * those of an instruction for one region usually do. Otherwise it returns false.
+   */
   @SuppressWarnings("ReferenceEquality") // Two seconds share a target if it is the same array.
-  private long addWords(
-      ReadingBatch batch, int start, int end, int region, int minSecond, int maxSecond) {
+  private boolean addUniformReadings(
+      ReadingBatch batch, long instructionIndex, int start, int end, int blockStart) {
+    if (start == end
+        || windowSums == null
+        || ColumnLoops.findDifferingBits(blockRegions, start - blockStart, end - blockStart) != 0) {
+      return false;
+    }
+    int region = blockRegions[start - blockStart];
+    CachedLine line = findLine(region, instructionIndex);
+    int minSecond = ColumnLoops.findMinimum(batch.getSecondOffsets(), start, end);
+    int maxSecond = ColumnLoops.findMaximum(batch.getSecondOffsets(), start, end);
+    if (minSecond < line.startSecond() || maxSecond >= line.endSecond()) {
+      return false;
+    }
+    long[] words = selectWords(region, minSecond);
+    for (int second = minSecond + 1; second <= maxSecond; second++) {
+      if (selectWords(region, second) != words) {
+        return false;
+      }
+    }
+    addAttributed(
+        region,
+        line.index(),
+        maxSecond,
+        ColumnLoops.addToWords(
+            batch.getBatteryIndexes(), batch.getEnergyJoules(), start, end, words));
+    return true;
+  }
+
+  /** Adds eligible readings of the block at {@code blockStart} to their lines or classes. */
+  private void attributeReadings(
+      ReadingBatch batch, long instructionIndex, int start, int end, int blockStart) {
     int[] batteries = batch.getBatteryIndexes();
     int[] seconds = batch.getSecondOffsets();
     int[] energies = batch.getEnergyJoules();
-    boolean hasOneTarget = true;
-    for (int second = minSecond; second <= maxSecond; second++) {
-      wordsByRunSecond[second - minSecond] = selectWords(region, second);
-      hasOneTarget &= wordsByRunSecond[second - minSecond] == wordsByRunSecond[0];
+    long[] unattributedWords = selectUnattributedWords(instructionIndex);
+    if (instructionIndex == ReadingBatch.NO_INSTRUCTION) {
+      ColumnLoops.addToWords(batteries, energies, start, end, unattributedWords);
+      return;
     }
-    return hasOneTarget
-        ? ColumnLoops.addToWords(batteries, energies, start, end, wordsByRunSecond[0])
-        : ColumnLoops.addToWordsBySecond(
-            batteries, seconds, energies, start, end, minSecond, wordsByRunSecond);
+    // The loop calls no method, because the verifier's compiler options inline few.
+    boolean sumsSeconds = windowSums == null;
+    for (int offset = start; offset < end; offset++) {
+      int region = blockRegions[offset - blockStart];
+      CachedLine line = cachedLineByRegion[region];
+      if (line.instructionIndex() != instructionIndex) {
+        line = findLine(region, instructionIndex);
+      }
+      int second = seconds[offset];
+      int joules = energies[offset];
+      if (second >= line.startSecond() && second < line.endSecond()) {
+        deliveredJoulesByLine[line.index()] =
+            Math.addExact(deliveredJoulesByLine[line.index()], joules);
+        if (sumsSeconds) {
+          attributedJoulesByRegionAndSecond[region * periodSeconds + second] += joules;
+        }
+      } else {
+        unattributedWords[batteries[offset]] += ReadingWord.encodeReading(joules);
+      }
+    }
+  }
+
+  private CachedLine findLine(int region, long instructionIndex) {
+    if (cachedLineByRegion[region].instructionIndex() != instructionIndex) {
+      int line = attribution.findLine(region, instructionIndex);
+      cachedLineByRegion[region] =
+          new CachedLine(
+              instructionIndex,
+              line,
+              attribution.getStartSecond(line),
+              attribution.getEndSecond(line));
+    }
+    return cachedLineByRegion[region];
   }
 
   private long[] selectWords(int region, int second) {
@@ -353,12 +402,19 @@ public final class ReadingTotals {
   }
 
   private void addEachReading(
-      ReadingBatch batch, int start, int end, int line, long[] unattributedWords) {
+      int shard, ReadingBatch batch, long instructionIndex, int start, int end) {
     for (int offset = start; offset < end; offset++) {
       int battery = batch.getBatteryIndexes()[offset];
       int second = batch.getSecondOffsets()[offset];
+      checkEnrolment(shard, battery, offset);
       if (countedReadings.add(battery, second)) {
-        addReading(battery, second, batch.getEnergyJoules()[offset], line, unattributedWords, 1);
+        addReading(
+            battery,
+            second,
+            batch.getEnergyJoules()[offset],
+            findLine(fleet.regionIndexes()[battery], instructionIndex).index(),
+            selectUnattributedWords(instructionIndex),
+            1);
       } else {
         duplicateCount++;
       }
@@ -441,21 +497,6 @@ public final class ReadingTotals {
       attributedJoulesByRegionAndSecond[region * periodSeconds + second] += joules;
     }
     deliveredJoulesByLine[line] = Math.addExact(deliveredJoulesByLine[line], joules);
-  }
-
-  private int findRunEnd(ReadingBatch batch, int start, int limit) {
-    int[] keys = fleet.partitionKeys();
-    int[] batteries = batch.getBatteryIndexes();
-    int key = keys[batteries[start]];
-    int offset = start + 1;
-    while (offset < limit && batteries[offset] < keys.length && keys[batteries[offset]] == key) {
-      offset =
-          batch.hasAscendingBatteries()
-              ? ColumnLoops.findFirstAtLeast(
-                  batteries, offset, limit, fleet.keyRunEnds()[batteries[offset]])
-              : offset + 1;
-    }
-    return offset;
   }
 
   private void checkEnrolment(int shard, int batteryIndex, int offset) {

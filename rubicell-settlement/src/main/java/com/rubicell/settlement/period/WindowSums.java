@@ -1,6 +1,7 @@
 package com.rubicell.settlement.period;
 
 import com.rubicell.model.column.Varints;
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.WindowDelivery;
@@ -24,6 +25,7 @@ final class WindowSums {
 
   private final AssessmentPlan plan;
   private final int[] regionIndexes;
+  private final byte[][] slotsBySecondAndRegion;
   private final long[][] wordsBySlot;
 
   /** By region and slot, the energy that {@link #captureSnapshot} took out of complete words. */
@@ -46,6 +48,7 @@ final class WindowSums {
   WindowSums(AssessmentPlan plan, PeriodFleet fleet) {
     this.plan = plan;
     regionIndexes = fleet.regionIndexes();
+    slotsBySecondAndRegion = plan.getSlotsBySecondAndRegion();
     wordsBySlot = new long[plan.getSlotCount()][];
     Arrays.fill(wordsBySlot, UNUSED_SLOT);
     foldedJoules = new long[plan.getRegionCount() * plan.getSlotCount()];
@@ -53,8 +56,29 @@ final class WindowSums {
 
   /** Returns the words by battery for that region and second, or {@code unassessedWords}. */
   long[] selectWords(int regionIndex, int secondOffset, long[] unassessedWords) {
-    int slot = plan.getRegion(regionIndex).slotBySecond()[secondOffset];
+    int slot = slotsBySecondAndRegion[secondOffset][regionIndex];
     return slot == AssessmentPlan.NO_SLOT ? unassessedWords : getWords(slot);
+  }
+
+  /** Adds eligible readings. {@code regions} starts at the batch's offset {@code regionsStart}. */
+  void addReadings(
+      ReadingBatch batch,
+      int start,
+      int end,
+      int[] regions,
+      int regionsStart,
+      long[] unassessedWords) {
+    int[] batteries = batch.getBatteryIndexes();
+    int[] seconds = batch.getSecondOffsets();
+    int[] energies = batch.getEnergyJoules();
+    for (int offset = start; offset < end; offset++) {
+      int slot = slotsBySecondAndRegion[seconds[offset]][regions[offset - regionsStart]];
+      long[] words = slot == AssessmentPlan.NO_SLOT ? unassessedWords : wordsBySlot[slot];
+      if (words.length == 0) {
+        words = getWords(slot);
+      }
+      words[batteries[offset]] += ReadingWord.encodeReading(energies[offset]);
+    }
   }
 
   /** Adds the sums of the same or a smaller fleet. {@code other} is not used afterwards. */

@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.rubicell.security.Revocations;
 import com.rubicell.api.console.ConsoleLogin;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
@@ -30,6 +31,7 @@ public final class ApiServer {
   private static final long CERTIFICATE_CHECK_INTERVAL_MILLIS = 250;
 
   private final NodeContext node;
+  private final Revocations revocations;
   private final CallerLimits limits;
   private final String epochText;
   private final BooleanSupplier hasCurrentRevocations;
@@ -37,8 +39,9 @@ public final class ApiServer {
   private final long startNanos = System.nanoTime();
   private List<ApiRouter.Endpoint> endpoints = List.of();
 
-  ApiServer(NodeContext node, CallerLimits limits, BooleanSupplier hasCurrentRevocations) {
+  ApiServer(NodeContext node, Revocations revocations, CallerLimits limits, BooleanSupplier hasCurrentRevocations) {
     this.node = node;
+    this.revocations = revocations;
     this.limits = limits;
     this.epochText = Integer.toString(node.getSettings().epoch());
     this.hasCurrentRevocations = hasCurrentRevocations;
@@ -53,7 +56,7 @@ public final class ApiServer {
       NodeContext node, BooleanSupplier hasCurrentRevocations, Consumer<ApiRouter> routes)
       throws IOException, InterruptedException {
     Vertx vertx = HttpListeners.createVertx();
-    var server = new ApiServer(node, new CallerLimits(vertx), hasCurrentRevocations);
+    var server = new ApiServer(node, node.getRevocations(), new CallerLimits(vertx), hasCurrentRevocations);
     var router = new ApiRouter(vertx, server::authenticateCaller);
     routes.accept(router);
     try (InputStream input = ApiServer.class.getResourceAsStream("openapi.yaml")) {
@@ -168,6 +171,6 @@ public final class ApiServer {
   }
 
   private Optional<String> findRefusal(CertificateSummary certificate) {
-    return node.getRevocations().findRefusal(certificate, System.currentTimeMillis());
+    return revocations.findRefusal(certificate, System.currentTimeMillis());
   }
 }

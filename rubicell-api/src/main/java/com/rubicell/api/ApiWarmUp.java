@@ -1,5 +1,6 @@
 package com.rubicell.api;
 
+import com.rubicell.security.Revocations;
 import com.rubicell.api.route.FeedPositions;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.OutcomeFormatter;
@@ -130,7 +131,7 @@ public final class ApiWarmUp {
 
   /** Returns the port of the server. */
   private int startServer(Vertx vertx, Optional<Credentials> credentials) {
-    var server = new ApiServer(node, new CallerLimits(vertx), () -> true);
+    var server = new ApiServer(node, new Revocations(), new CallerLimits(vertx), () -> true);
     var router = new ApiRouter(vertx, server::authenticateCaller);
     new InstructionRoutes(
             node.getEnvironment(),

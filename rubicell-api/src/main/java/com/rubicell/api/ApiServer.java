@@ -1,9 +1,9 @@
 package com.rubicell.api;
 
-import com.rubicell.security.Revocations;
 import com.rubicell.api.console.ConsoleLogin;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
+import com.rubicell.security.Revocations;
 import com.rubicell.transport.ApiHeaders;
 import com.rubicell.transport.NodeContext;
 import io.vertx.core.Context;
@@ -39,7 +39,11 @@ public final class ApiServer {
   private final long startNanos = System.nanoTime();
   private List<ApiRouter.Endpoint> endpoints = List.of();
 
-  ApiServer(NodeContext node, Revocations revocations, CallerLimits limits, BooleanSupplier hasCurrentRevocations) {
+  ApiServer(
+      NodeContext node,
+      Revocations revocations,
+      CallerLimits limits,
+      BooleanSupplier hasCurrentRevocations) {
     this.node = node;
     this.revocations = revocations;
     this.limits = limits;
@@ -56,7 +60,8 @@ public final class ApiServer {
       NodeContext node, BooleanSupplier hasCurrentRevocations, Consumer<ApiRouter> routes)
       throws IOException, InterruptedException {
     Vertx vertx = HttpListeners.createVertx();
-    var server = new ApiServer(node, node.getRevocations(), new CallerLimits(vertx), hasCurrentRevocations);
+    var server =
+        new ApiServer(node, node.getRevocations(), new CallerLimits(vertx), hasCurrentRevocations);
     var router = new ApiRouter(vertx, server::authenticateCaller);
     routes.accept(router);
     try (InputStream input = ApiServer.class.getResourceAsStream("openapi.yaml")) {

@@ -1,6 +1,5 @@
 package com.rubicell.api;
 
-import com.rubicell.security.Revocations;
 import com.rubicell.api.route.FeedPositions;
 import com.rubicell.api.route.InstructionRoutes;
 import com.rubicell.api.route.OutcomeFormatter;
@@ -20,6 +19,7 @@ import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
+import com.rubicell.security.Revocations;
 import com.rubicell.transport.NodeContext;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

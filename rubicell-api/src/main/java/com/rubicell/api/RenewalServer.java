@@ -67,7 +67,8 @@ public final class RenewalServer {
     node.getTlsProvider().orElseThrow().addRenewalListener(_ -> reloadAuthority(directory));
     revocations = node.getRevocations();
     records = new RenewalRecords(Files.createDirectories(directory.resolve("issued")));
-    authenticator = new ApiServer(node, revocations, new CallerLimits(vertx), hasCurrentRevocations);
+    authenticator =
+        new ApiServer(node, revocations, new CallerLimits(vertx), hasCurrentRevocations);
   }
 
   /**

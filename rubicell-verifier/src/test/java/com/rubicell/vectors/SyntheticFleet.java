@@ -118,8 +118,8 @@ public final class SyntheticFleet {
       int end = Math.min(shardByBattery.length, start + ENROLMENT_ROW_COUNT);
       int shard = start / ENROLMENT_ROW_COUNT % shardCount;
       for (int battery = start; battery < end; battery++) {
-        regionByBattery[battery] =
-            Math.min(random.nextInt(regionCount), random.nextInt(regionCount));
+        int firstDraw = random.nextInt(regionCount);
+        regionByBattery[battery] = Math.min(firstDraw, random.nextInt(regionCount));
         shardByBattery[battery] = shard;
       }
       journals.enrolBatteries(Arrays.copyOfRange(regionByBattery, start, end), shard, RATING);

@@ -11,10 +11,12 @@ import com.rubicell.vectors.DayReplay;
 import com.rubicell.vectors.SyntheticFleet;
 import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,35 @@ class DeterminismTest {
     Statement reordered = settleFleet(2, 5, hasDuplicates);
     assertEquals(expected.regions(), reordered.regions());
     assertEquals(expected.batteriesCsvDigest(), reordered.batteriesCsvDigest());
+  }
+
+  /** Instructions for several regions then give blocks of readings in which regions alternate. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void bothVerifiersReproduceAFleetInRandomOrderOfRegion(int algorithmVersion) throws IOException {
+    var settler = new SyntheticSettler(directory.resolve("store"), 1);
+    long period = PERIOD * PERIOD_SECONDS / 10;
+    var journals =
+        new SyntheticJournals(
+            new Genesis(BundleSigner.CLUSTER_ID, 10, period * 10, 2),
+            Ruleset.createDefault(algorithmVersion, 5),
+            settler::appendEntry);
+    List<SyntheticFleet.Batch> batches =
+        new SyntheticFleet(journals, 10, 3000, 1, SyntheticFleet.Layout.SHUFFLED)
+            .simulatePeriod(period);
+    SettlementCasesTest.appendReadings(journals, period, 0, 10, 1000, 0);
+    batches.forEach(batch -> journals.appendReadings(batch.shard(), period, batch.payload()));
+    journals.sealPeriods(period);
+    SettledStatement settled = settler.settleNewSeals().getFirst();
+    Path bundle = settler.writeBundle(settled, directory);
+
+    assertEquals(
+        new Statement.Readings(30_000, 30_000, 10, 10_000), settled.statement().readings());
+    for (Verifier verifier : Verifier.values()) {
+      verifier
+          .verifyBundles(bundle, "--trust", BundleSigner.writeTrustFile(directory))
+          .assertResult(0, settled.claim().statementDigest().toHex());
+    }
   }
 
   /** Journals the batches in a shuffled order, then may repeat one battery with other values. */

@@ -571,9 +571,9 @@ class ControlLoopTest {
     fixture.runForMillis(6_000);
     inverters.get(index).response = _ -> 5_000;
     instructPower(watts);
-    fixture.runForMillis(25_000);
+    fixture.runForMillis(10_000);
     int wrongSeconds = 0;
-    for (int second = 25; second < 100; second++) {
+    for (int second = 10; second < 100; second++) {
       assertEquals(watts, sumOutputWatts(), 2_500.0, "second " + second);
       wrongSeconds += Math.abs(sumOutputWatts() - watts) > 60 ? 1 : 0;
       fixture.runForMillis(1_000);

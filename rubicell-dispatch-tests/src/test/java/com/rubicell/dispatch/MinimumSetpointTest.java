@@ -3,17 +3,18 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inverters deliver nothing of a setpoint below 100 W. */
@@ -31,17 +32,40 @@ class MinimumSetpointTest {
     assertDeliverableWattsAfter(1_000, 400);
   }
 
+  /** In proportion to the peak, setpoints would be below 100 W for 2% of each ramp. */
+  @ParameterizedTest
+  @CsvSource({"0, 50000, 2", "0, 50000, 0", "50000, 0, 2", "-40000, 40000, 2", "40000, -40000, 0"})
+  void deliversALongRampNearZero(long firstWatts, long lastWatts, int startSecond) {
+    var points = new ProfilePoints(new int[] {0, 1_000_000}, new long[] {firstWatts, lastWatts});
+    InstructionRequest request =
+        startSecond > 0
+            ? fixture.createRequest("ramp", startSecond, points, "north")
+            : new InstructionRequest(
+                "ramp",
+                fixture.getNowMillis(),
+                List.of("north"),
+                0,
+                Optional.empty(),
+                points.offsetsMillis(),
+                points.watts());
+    long startMillis = cluster.requireAccepted(request).startMillis();
+    var level = new Profile(startMillis, points.offsetsMillis(), points.watts());
+    for (int second = startSecond + 1; second < 1_000; second++) {
+      fixture.runUntil(second);
+      long watts = level.computeWatts(fixture.getNowMillis());
+      if (Math.abs(watts) >= 450) {
+        assertEquals((double) watts, (double) sumDeliverableWatts(), 20, "second " + second);
+      }
+    }
+  }
+
   @Test
   void deliversTheStartOfARampFromZero() {
     cluster.requireAccepted(
         fixture.createRequest(
             "ramp", 2, new ProfilePoints(new int[] {0, 100_000}, new long[] {0, 50_000}), "north"));
     fixture.runUntil(3);
-    KnownIssue.expectFailure(
-        "a ramp near 0 W has setpoints below 100 W",
-        () ->
-            assertTrue(
-                IntStream.range(0, 10).anyMatch(i -> cluster.sumPowerWatts("north-" + i) >= 100)));
+    assertTrue(IntStream.range(0, 10).anyMatch(i -> cluster.sumPowerWatts("north-" + i) >= 100));
   }
 
   @Test
@@ -102,11 +126,13 @@ class MinimumSetpointTest {
 
   private void assertDeliverableWattsAfter(long delayMillis, long expectedWatts) {
     cluster.runForMillis(delayMillis);
-    assertEquals(
-        expectedWatts,
-        IntStream.range(0, 10)
-            .mapToLong(i -> cluster.sumPowerWatts("north-" + i))
-            .filter(watts -> watts >= 100)
-            .sum());
+    assertEquals(expectedWatts, sumDeliverableWatts());
+  }
+
+  private long sumDeliverableWatts() {
+    return IntStream.range(0, 10)
+        .mapToLong(i -> cluster.sumPowerWatts("north-" + i))
+        .filter(watts -> Math.abs(watts) >= 100)
+        .sum();
   }
 }

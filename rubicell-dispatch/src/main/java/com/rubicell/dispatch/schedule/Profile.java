@@ -160,6 +160,10 @@ public record Profile(long startMillis, int[] offsetsMillis, long[] watts) {
     return new Profile(startMillis, newOffsetsMillis.toIntArray(), newWatts.toLongArray());
   }
 
+  public boolean hasPointAt(long timeMillis) {
+    return Arrays.stream(offsetsMillis).anyMatch(offset -> startMillis + offset == timeMillis);
+  }
+
   public int findNearestPoint(long timeMillis) {
     int index = findSegment(timeMillis);
     return 2 * (timeMillis - startMillis) > (long) offsetsMillis[index] + offsetsMillis[index + 1]

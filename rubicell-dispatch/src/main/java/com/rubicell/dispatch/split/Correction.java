@@ -27,9 +27,8 @@ public record Correction(int trimThousandths, long releasedWatts, int homeWatts)
 
   /** As {@link #subtractReleased}, for a re-split. It passes 0 W at other times than the level. */
   Profile computeRemainder(Profile level, long timeMillis) {
-    return releasedWatts == 0
-        ? level
-        : subtractReleased(level).divideAtZero().dropSegmentsBefore(timeMillis);
+    Profile remainder = releasedWatts == 0 ? level : subtractReleased(level).divideAtZero();
+    return LowRampSegment.addSteps(remainder).dropSegmentsBefore(timeMillis);
   }
 
   /** Returns the part of a level that the batteries with setpoints must deliver. */

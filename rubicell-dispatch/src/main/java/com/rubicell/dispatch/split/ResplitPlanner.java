@@ -350,6 +350,14 @@ public final class ResplitPlanner {
               : 0;
       trimWatts[point] = splitWatts + shortfallWatts[point] - remaining.watts()[point];
     }
+    for (int point = 0; point < trimWatts.length; point++) {
+      // A point that was interpolated from interpolated ones has their rounding errors too.
+      long pointMillis = remaining.startMillis() + remaining.offsetsMillis()[point];
+      if (!level.profile().hasPointAt(pointMillis)) {
+        long levelWatts = level.profile().computeWatts(pointMillis);
+        trimWatts[point] += remaining.watts()[point] + correction.releasedWatts() - levelWatts;
+      }
+    }
     long[] releasedWatts = new long[requiredWatts.length];
     Arrays.fill(releasedWatts, correction.releasedWatts());
     log.appendEntry(

@@ -145,14 +145,14 @@ final class SetpointColumn {
   }
 
   /**
-   * As {@link #scaleTo}, but setpoints below {@link Capacity#MIN_WATTS} are gathered on fewer
+   * As {@link #scaleTo}, but setpoints below {@code leastWatts} are gathered on fewer
    * batteries. Those move more than their share of the energy, so they are the ones with the most
    * to spare, and each rotation chooses them again.
    *
    * @param usableJoules by offset
    * @param fullPowerMillis how long these setpoints would take to move the level's remaining energy
    */
-  int[] scaleToDeliverable(long levelWatts, IntToLongFunction usableJoules, long fullPowerMillis) {
+  int[] scaleToDeliverable(long levelWatts, int leastWatts, IntToLongFunction usableJoules, long fullPowerMillis) {
     int[] setpoints = scaleTo(levelWatts);
     if (levelWatts == totalWatts) {
       return setpoints;
@@ -161,11 +161,11 @@ final class SetpointColumn {
         IntStream.range(0, setpoints.length)
             .filter(
                 offset ->
-                    Math.abs(setpoints[offset]) < Capacity.MIN_WATTS
+                    Math.abs(setpoints[offset]) < Math.min(leastWatts, getWatts(offset))
                         && getWatts(offset) >= Capacity.MIN_WATTS)
             .toArray();
-    int gatheredWatts =
-        Arrays.stream(smallOffsets).map(offset -> Math.abs(setpoints[offset])).sum();
+    long gatheredWatts =
+        Arrays.stream(smallOffsets).mapToLong(offset -> Math.abs(setpoints[offset])).sum();
     long[] deficitJoules =
         Arrays.stream(smallOffsets)
             .mapToLong(
@@ -175,14 +175,15 @@ final class SetpointColumn {
     int[] sortedIndexes = IntStream.range(0, smallOffsets.length).toArray();
     LongArrays.radixSortIndirect(sortedIndexes, deficitJoules, /* stable= */ true);
     for (int index : sortedIndexes) {
-      int watts = gatheredWatts < Capacity.MIN_WATTS ? 0 : Capacity.MIN_WATTS;
+      int maxWatts = Math.min(leastWatts, getWatts(smallOffsets[index]));
+      int watts = gatheredWatts < maxWatts ? 0 : maxWatts;
       setpoints[smallOffsets[index]] = directionSign * watts;
       gatheredWatts -= watts;
     }
     for (int minWatts : new int[] {Capacity.MIN_WATTS, 0}) {
       for (int offset = 0; offset < setpoints.length && gatheredWatts > 0; offset++) {
         if (Math.abs(setpoints[offset]) >= minWatts) {
-          int extraWatts = Math.min(gatheredWatts, getWatts(offset) - Math.abs(setpoints[offset]));
+          int extraWatts = (int) Math.min(gatheredWatts, getWatts(offset) - Math.abs(setpoints[offset]));
           setpoints[offset] += directionSign * extraWatts;
           gatheredWatts -= extraWatts;
         }

@@ -153,7 +153,7 @@ final class SetpointFit {
 
   /**
    * An instruction's own entry has only the operator's points, and setpoints that each battery can
-   * hold to its end. Returns whether it lacks a point at 0 W, or whether setpoints that are too
+   * hold to its end. Returns whether it lacks a point at or near 0 W, or whether setpoints that are too
    * small to be delivered make up a material error, and more than one remainder.
    */
   private boolean isCoarse() {
@@ -170,7 +170,7 @@ final class SetpointFit {
         return true;
       }
     }
-    return profile.divideAtZero().watts().length > profile.watts().length;
+    return LowRampSegment.addSteps(profile.divideAtZero()).watts().length > profile.watts().length;
   }
 
   /** It has no branch, because setpoints are 0 W or large at random. */

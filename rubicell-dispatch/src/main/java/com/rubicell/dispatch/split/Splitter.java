@@ -314,6 +314,9 @@ public final class Splitter {
               Direction direction = watts > 0 ? Direction.EXPORT : Direction.IMPORT;
               return column.scaleToDeliverable(
                   Math.abs(watts),
+                  LowRampSegment.endsAt(limited.toProfile(), watts, column.getTotalWatts())
+                      ? LowRampSegment.MIN_WATTS
+                      : Capacity.MIN_WATTS,
                   offset -> region.region().getUsableJoules(offset, direction),
                   level.computeFullPowerMillis(direction, timeMillis));
             },

@@ -32,7 +32,7 @@ final class ResponseMonitor extends FailureDetector {
   private static final int STEP_METER_RUN_LENGTH = 6;
 
   /** A late battery counts as fixed if it is one of at least this many held ones. */
-  private static final int MEASURED_WITNESS_COUNT = 3;
+  private static final int MEASURED_WITNESS_COUNT = 2;
 
   /** The same for one whose response time is unknown, and may be the longest. */
   private static final int UNMEASURED_WITNESS_COUNT = 10;
@@ -208,7 +208,7 @@ final class ResponseMonitor extends FailureDetector {
     } else if (wasSettled) {
       updateHome();
     }
-    outputWatts = findNearestWatts(motion == Motion.FOLLOWING ? predictWatts() : steadyWatts);
+    outputWatts = estimateOutput();
     updateLimit();
   }
 
@@ -288,6 +288,23 @@ final class ResponseMonitor extends FailureDetector {
       return maxGain - Math.min(halfWidth, GAIN_SCALE - maxGain);
     }
     return minGain > GAIN_SCALE ? minGain + Math.min(halfWidth, minGain - GAIN_SCALE) : GAIN_SCALE;
+  }
+
+  private int estimateOutput() {
+    if (motion == Motion.FOLLOWING) {
+      return findNearestWatts(predictWatts());
+    }
+    // The steps of a meter may hide a response, which is assumed until they rule it out.
+    boolean mayBeHidden =
+        stepJoules != 0
+            && hasOutput
+            && isResponseMeasured
+            && lastSecond - stepSecond >= Math.min(responseSeconds, USUAL_RESPONSE_SECONDS / 2)
+            && Math.abs(missedJoules) < stepJoules
+            && motion == Motion.AWAITED;
+    return mayBeHidden
+        ? Math.clamp(predictWatts(), -MAX_JOULES, MAX_JOULES)
+        : findNearestWatts(steadyWatts);
   }
 
   private void changeCommand(int command, long second) {

@@ -32,6 +32,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int TIME_INTERVAL_MILLIS = 60_000;
 
+  /** The first time record may wait behind a hub's attachments, and leave its clock 0.5 s late. */
+  private static final int FIRST_TIME_INTERVAL_MILLIS = 8_000;
+
   /**
    * A client steps back by up to 75 ms for each time record. Two steps in one second would put a
    * reading above 110% of the rating, and one in 1,500 ms would not follow a slewing journal time.
@@ -84,6 +87,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   private long inputMillis;
   private long outputMillis;
   private long timeSentMillis;
+  private int timeIntervalMillis;
   private long nextFailoverMillis;
   private long nextPingResponseMillis;
   private long subscriberSeenMillis;
@@ -302,7 +306,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
         && device.isAwaitingFirstSession()) {
       // Such a hub sends no status and no reading, so it has no timeout of its own.
       terminate(Disconnect.SERVER_BUSY, "the dispatch journal did not answer an attach");
-    } else if (nowMillis - timeSentMillis >= TIME_INTERVAL_MILLIS && isSubscriber()) {
+    } else if (nowMillis - timeSentMillis >= timeIntervalMillis && isSubscriber()) {
       correctTime();
     }
   }
@@ -510,6 +514,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
       commands = new CommandWriter(format);
       connected.setSubscriber(this);
       sendTime();
+      timeIntervalMillis = FIRST_TIME_INTERVAL_MILLIS;
     }
   }
 
@@ -546,6 +551,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
 
   private void sendTime() {
     timeSentMillis = gateway.getTickMillis();
+    timeIntervalMillis = TIME_INTERVAL_MILLIS;
     prepareCommand().writeTime(gateway.delivery.getJournalTimeMillis());
     scheduleFlush();
   }

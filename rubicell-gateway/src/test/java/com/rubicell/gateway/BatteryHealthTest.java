@@ -89,6 +89,14 @@ class BatteryHealthTest {
   }
 
   @Test
+  void repeatsTheTimeSoonAfterAConnectionStarts() {
+    sendReports(10, 0, 0);
+    battery.awaitEvent("time");
+    sendReports(30, 0, 0);
+    assertTrue(battery.findEvent("time").isEmpty());
+  }
+
+  @Test
   void sendsTheTimeForAnEarlyReadingThatIsNotTheLastOfItsMessage() {
     fixture.simulation.runFor(Duration.ofSeconds(2));
     long second = fixture.getSecond();

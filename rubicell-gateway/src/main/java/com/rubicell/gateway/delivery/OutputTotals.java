@@ -27,7 +27,7 @@ final class OutputTotals {
   private final DeviationTotals scaled = new DeviationTotals();
   private final DeviationTotals fixed = new DeviationTotals();
   private final DeviationTotals late = new DeviationTotals();
-  private int requiredWitnessCount;
+  private int spareWitnessCount;
 
   private static final class DeviationTotals {
     private long commandWatts;
@@ -73,10 +73,10 @@ final class OutputTotals {
     commandWatts += command;
     heldCount += monitor.isHeld ? 1 : 0;
     unknownCount += monitor.isHeld || isKnown ? 0 : 1;
-    int witnessCount = monitor.countRequiredWitnesses();
-    requiredWitnessCount += monitor.isHeld || monitor.isUnresponsive() ? witnessCount : 0;
+    int requiredCount = monitor.countRequiredWitnesses();
+    spareWitnessCount += monitor.isWitness() ? 1 - requiredCount : 0;
     if (monitor.isUnresponsive()) {
-      (witnessCount == 0 ? fixed : late).addFixedOutput(command, monitor.getSteadyWatts());
+      (requiredCount == 0 ? fixed : late).addFixedOutput(command, monitor.getSteadyWatts());
     } else if (!monitor.isHeld) {
       releasedWatts += monitor.homeWatts;
     } else if (command != 0) {
@@ -116,6 +116,6 @@ final class OutputTotals {
         scaled.createDeviation(),
         fixed.createDeviation(),
         late.createDeviation(),
-        requiredWitnessCount);
+        spareWitnessCount);
   }
 }

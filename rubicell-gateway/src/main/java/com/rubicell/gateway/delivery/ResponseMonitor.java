@@ -31,7 +31,7 @@ final class ResponseMonitor extends FailureDetector {
   /** A meter with steps may take this many readings to show that a ramp goes on. */
   private static final int STEP_METER_RUN_LENGTH = 6;
 
-  /** A late battery counts as fixed if it is one of at least this many held ones. */
+  /** A late battery counts as fixed if it is one of at least this many witnesses. */
   private static final int MEASURED_WITNESS_COUNT = 2;
 
   /** The same for one whose response time is unknown, and may be the longest. */
@@ -89,7 +89,7 @@ final class ResponseMonitor extends FailureDetector {
 
   private int nextMaxWatts;
   private long rangeSecond;
-  private long changeSecond;
+  private long changeSecond = -MAX_RESPONSE_SECONDS;
 
   /** Whether the range was one command at the previous reading. */
   private boolean wasSettled = true;
@@ -253,7 +253,7 @@ final class ResponseMonitor extends FailureDetector {
   }
 
   /**
-   * Returns how many held batteries must be on time to show that an unresponsive one is not merely
+   * Returns how many witnesses are needed to show that an unresponsive one is not merely
    * slow, as all of one vendor's may be together.
    */
   int countRequiredWitnesses() {
@@ -265,6 +265,11 @@ final class ResponseMonitor extends FailureDetector {
       return 0;
     }
     return isResponseMeasured ? MEASURED_WITNESS_COUNT : UNMEASURED_WITNESS_COUNT;
+  }
+
+  /** Returns whether the battery has been asked to respond lately, and so shows how fast that is. */
+  boolean isWitness() {
+    return isHeld || lastSecond - changeSecond < MAX_RESPONSE_SECONDS || motion != Motion.FOLLOWING;
   }
 
   int getSteadyWatts() {

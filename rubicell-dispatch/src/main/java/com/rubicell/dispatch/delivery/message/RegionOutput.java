@@ -12,7 +12,8 @@ package com.rubicell.dispatch.delivery.message;
  * @param scaled those whose output is in proportion to their setpoint, with an extraordinary gain
  * @param fixed those whose output does not depend on their setpoint
  * @param late those whose output has not moved in time, but may still do so
- * @param requiredWitnessCount the number of held batteries from which the late ones count as fixed
+ * @param spareWitnessCount the batteries that were lately asked to respond, less those that are
+ *     needed to show that the late ones are not merely slow
  */
 public record RegionOutput(
     long deliveredWatts,
@@ -24,7 +25,7 @@ public record RegionOutput(
     Deviation scaled,
     Deviation fixed,
     Deviation late,
-    int requiredWitnessCount) {
+    int spareWitnessCount) {
   /** A gain is an output divided by its setpoint, in units of 1 / {@code GAIN_SCALE}. */
   public static final int GAIN_SCALE = 1 << 16;
 
@@ -108,7 +109,7 @@ public record RegionOutput(
 
   /** Returns the fixed batteries, with the late ones if enough others are on time. */
   public Deviation sumUnresponsive() {
-    return requiredWitnessCount <= homes.heldCount() ? fixed.add(late, 1) : fixed;
+    return spareWitnessCount >= 0 ? fixed.add(late, 1) : fixed;
   }
 
   /** Returns the output that no setpoint asks for. */
@@ -135,6 +136,6 @@ public record RegionOutput(
         scaled.add(other.scaled, sign),
         fixed.add(other.fixed, sign),
         late.add(other.late, sign),
-        requiredWitnessCount + sign * other.requiredWitnessCount);
+        spareWitnessCount + sign * other.spareWitnessCount);
   }
 }

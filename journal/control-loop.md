@@ -2,86 +2,85 @@
 
 ## Problem
 
-Dispatch was first open-loop: batteries that deliver 92% left a region 8% short for good. The first loop then learned a loss for each battery
-from single readings, clamped to the setpoint, and grew to eleven rules. It had three faults that no further rule could remove:
+The [second loop](control-loop-from-sums.md) bounded a region's gain from windows of summed readings, and moved its estimate only to the edge of those bounds. In `evening` at 180,000
+batteries its error was 3.4% at p99, against a target of 1%. Five open bugs had one cause: **a sum cannot say which batteries have finished responding.**
 
-- The clamp discards a meter's high readings and keeps its low ones. With whole watt-hours, 3 kW became 4.3 kW.
-- Output that nobody commanded was invisible. One stuck inverter of four turned -6 kW into -1 kW, and 100 homes turned 50 kW into 130 kW.
-- An instruction's entry had to sum to its level, so its trim came in a re-split 250 ms later, which sent setpoints twice.
+- Every correction changed some setpoints, which widened the bounds of the whole region again. A first trim took up to 90 s.
+- A third of 1,000 meters at 1 Wh put 16 kW of noise into each sample, which hid the homes' changes of 3 kW, and showed as `excess_w`.
+- One battery's derating could end without the sum leaving its bounds, so its trim stayed for 20 s.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Integral control of the region's error | Not built. It is either slow or unstable with 45 s of dead time |
-| The region's total alone, with every delay up to 45 s allowed | Not built. 20 s after a step, three healthy batteries that take 1, 12 and 30 s show the same total as four that lose a third. Only waiting 45 s tells them apart, and the error counts from 30 s |
-| A gain for each battery in the journal | Not built. An entry for every change of 2,000,000 estimates |
-| A loss for each battery on its gateway | The first loop, last in 4e6afce4 |
-| **Sums from the gateways, and two estimates that change only when the sums rule them out** | Chosen |
+| Move to the middle of the bounds at once | Tried on the second loop. It lowered the p99 in one seed of six |
+| A regression of output on commands at the leader | Not built. Inverters are rate-limited, so a step's lag depends on its size, and 45 s of dead time needs a long window |
+| **Each gateway predicts the output at which each battery will settle, and the leader adds the predictions** | Chosen. It is a Smith predictor for each battery |
 
-The missing fact is which commands a reading may answer. `ResponseMonitor` keeps that range for each battery, from its measured response time,
-and judges nothing. A gateway sums outputs and ranges. The sums are linear in the readings, so a meter's steps cancel.
-`OutputHistory` turns windows of 4 to 256 samples into bounds on the region's gain, and intersects them from the shortest until one disagrees.
-`TrimController` moves its estimate only when that lies outside. A response that is still to come widens the bounds, and so cannot move anything.
-That, and no tuned time constant, is why the loop is stable at any dead time.
+The loop has three layers, and each changes its estimate only when its input rules that out.
 
-## Details that decided the result
+1. `MeterFilter` bounds the power. While one constant power explains the readings, their energy is wrong by less than one step, so the bounds narrow with `1 / n`. A reading that
+   no such power explains ends the run. The bounds of two readings are joined, so one wrong reading moves nothing. The same rule serves a fine meter, with 1% as its step.
+2. `ResponseMonitor` divides those bounds by the range of commands that the battery may be answering. That bounds its gain. An output that does not move is *late*, and later *fixed*.
+3. `LossEstimate` takes the weighted mean of the ordinary gains for every battery without one, and adds the others' losses in watts. It keeps no history of samples.
 
-- **The margin is the window's range over its length.** One wrong reading can move the mean by no more, so it cannot move the trim.
-- **That margin misses a meter step outside the window.** Four meters in phase at 4 kW read 3,600 J eight times in a row, which gave 3% too much.
-  Gateways now count the meters whose readings are all whole watt-hours, and the margin is at least their likely error.
-- **A 10 Wh meter reads 0 J for a minute.** Such seconds count as commanded, up to the last non-zero reading, and the next reading counts for as much less.
-  At first an inverter that ramped through exactly 0 W got that credit too, looked settled, and caused a trim of 11%.
-- **Commands that never stop changing never narrow a range.** A window's output is then compared with the commands of every window up to the longest response time earlier.
-  With two changes in a window of 4, a gap of 400 ms between instructions gave a trim of 33%, so this needs four changes.
-- **Samples from before a change of the gain must be discarded for good.** Left in, they returned whenever the short windows were wide, and gave a lossless
-  battery trims of up to 28% after its derating had ended. Samples that are still on their way must be skipped too.
-- **A dead battery never measures its response time.** Its range of 49 s left a region 1.1% high for that long after its removal. Any battery without a measured time
-  is now overdue after 12 s, and overdue ones count at face value while at most a tenth of the held batteries are late. By power, one stuck inverter of twenty was more than a tenth, and waited 49 s.
-- **A battery that does not move is no part of the gain.** As part of it, its replacement left a stale trim, and -6 kW swung to -15 kW. Its output now counts as released and its
-  setpoint as lost, and both follow the latest sums. One that is 12 s later than its own measured time counts however many are late. It is still flagged only after 49 s,
-  because an early flag would remove a vendor's whole fleet for 5 minutes after one slow moment.
-- **A battery at an undeclared limit takes the marginal link class.** It used to absorb every change of a frequent level. A lower capacity would refuse feasible instructions, and
-  this only makes the split use it last. With two of four inverters limited, the mean output is again within 1% of the level.
-- **Delayed windows have triangular weights, and the delay is weighted by power.** Neither showed a gain by itself: the mean of random levels still varies by 0.5% between seeds,
-  so the limit of 0.3% in `holdsMeanOfRandomLevelsAtTheStressRate` is near the noise. The margin for unequal delays was chosen on eight seeds, which include that test's three.
-- **An overdue battery within an eighth of its setpoint is not late.** A ramp or rapid first levels measure no response time. All batteries then counted as late,
-  and a real cluster was 4% short for 90 s. The simulated trials, which start from rest, had hidden that.
-- **A delayed window must not span a reversal.** Mean commands near 0 W gave a lossless battery a gain of 137%.
-- **Tried and removed:** subtracting the ranges' width from the trend, which let a 10 Wh meter move the trim by 6%; moving ten times as far into the bounds, and a margin that grows
-  with the window, which changed nothing.
-- **A large loss is a limit, and a small one a gain.** Only the second is carried to a very different level.
-- **Tried and removed:** returning to the ordinary gain whenever changing commands allow it. It ended a stale trim sooner, but left fleets with real limits 3% to 5% short.
+A correction now changes the prediction in the next report, before any inverter has moved, so the loop settles in about 2 s whatever the dead time. The first loop also learned for each battery.
+It failed because it clamped single readings, and not because of where it ran.
 
 ## Results
 
-In simulated time, with the field model's distributions, one region holds 30 random levels of 5% to 70% for 60 to 300 s each (10 levels for 3,000 batteries).
-The error is that of the true output, in windows of 10 s from 30 s after a change. These seeds were also used for tuning.
+`evening` at 180,000 batteries behind hubs of 100, with seed 7, on 20 shared CPUs. Each row is one run of about 200 s, with about 380 windows in regions of 1,000 or more.
 
-| Batteries | p50; p99, % | With a third of the meters at 1 Wh and 1% stuck |
+| Build | Error p50; p99; maximum, % | All regions of 200 or more: p99 | Held, % | Response p50, s |
+|---|---|---|---|---|
+| 24dd7aae | 0.31; 3.44; 7.85 | 3.86 | 82 | 6.1 |
+| The predictor, and holding more homes | 0.24; 2.34; 3.94 | 2.76 | | |
+| With the held count in the loop, and inverters that start at their homes' power | 0.17; 1.28; 1.58 | 2.35 | 88 | 5.9 |
+
+Each change alone, in simulated time: one region of 1,200 field batteries and homes, a third of the meters at 1 Wh, 40 seeds of 300 s, 840 windows. These seeds were also used for tuning.
+
+| | By the meters: p50; p99, % | True output: p50; p99, % | Held, % |
+|---|---|---|---|
+| The second loop | 0.26; 1.64 | 0.24; 1.45 | 81 |
+| The predictor | 0.13; 1.54 | 0.08; 1.35 | 81 |
+| And at most `(level / (50 x mean home))^2` released homes | 0.13; 1.30 | 0.08; 0.94 | 84 |
+| With 70, which was chosen | 0.13; 1.07 | 0.08; 0.81 | 87 |
+| With 90 | 0.13; 0.96 | 0.08; 0.71 | 90 |
+
+The response was 5.5 s at p50 before, and is 5.3 s. 300 `held_fault` seeds from 80000 pass, among them the three that failed `LIVENESS`.
+
+## The limit
+
+The tail is at levels of 5% to 15%, and has two sources that no estimator removes.
+
+| Source | Size in a window of 10 s | In 1,000 batteries at 5% |
 |---|---|---|
-| 300, two seeds | 0.04; 0.58 and 0.09; 1.40 | 0.18; 2.00 and 0.24; 2.58 |
-| 1,000 | 0.05; 0.46 | 0.13; 0.92 |
-| 3,000 | | 0.12; 1.16 |
+| A meter of 1 Wh | 147 W for each one with any output, added in squares | 0.4% with all homes held, 0.8% with few |
+| A released home changes its load within the loop's delay | About 130 W for each, added in squares | 1.2% with few homes held |
 
-The worst windows are those at a level of 5% to 15%, and those just after failed batteries are replaced, at about 50 s.
+The first is an error of the measure, and not of the power. Both fall only by holding more homes, which costs their households. 70 is the least that keeps the true output within 1%.
 
-Under random levels 1.2 s apart, inverters at 95% gave 98.5% to 98.7% of the mean level before, and now give 99.7% to 100.0%.
+## Details that decided the result
 
-On a real cluster, on a machine that other work saturated, `tracking` with `--scale 0.05 --regions 8 --duration-s 200 --seed 911` and
-`stuck_percent=1;meter_step_j=3600;meter_step_percent=33` has regions of 600 to 2,500 batteries. Its 100 windows had an error of 0.36% at p50 and 1.57% at p99,
-which misses the target of 1%. Its 8 responses took 6.0 s at p50 and 9.7 s at most. The worst windows follow a region's first ramp: one unmeasured battery makes
-the longest delay 49 s, so a ramp teaches the gain almost nothing.
+- **Witnesses.** A late battery may be stuck, or slow as its vendor's others are. It counts as stuck if at most half of the batteries in use are late, or a tenth if it has never responded.
+  With the held count as that number, the compensation released a witness and undid itself each second.
+- **A failed battery keeps its trim until its failure is journaled.** The sums lose it up to a second sooner, which swung -6 kW to -2 kW.
+- **A slow battery keeps its setpoint.** Used last, it lost the setpoint at 20 s, responded to it at 22 s, and put 8 kW into a region that no longer asked for it.
+- **A gain from one command is not narrowed during a response.** Such readings narrow one side only, which made 95% look like 94.5%.
+- **The split's count of held batteries is compared with the gateways'.** A lasting difference is a lasting error of one mean home each.
+- **A hub's clock.** Half of the last run's worst windows were at 31 s, in all regions. The first `time` record had waited behind the attachments, and the next one corrected
+  228 of 1,800 hubs by over 250 ms, which shortened one second. The gateway now repeats it after 8 s.
 
-With unresponsive batteries kept out of the gain, two new seeds of 1,000 batteries with those meters and stuck inverters went from 1.47% and 1.26% to 0.86% and 0.91% in simulated time.
-One stuck inverter of four is compensated after 21 s, where it took 54 s.
+## Wrong guesses
 
-Four 5 kW batteries with 1 Wh meters hold 3 kW and 16 kW exactly. For 100,000 batteries in a scattered order, a reading and its part of a scan take the monitor
-101, 107 and 122 ns, against 383, 414 and 409 ns in 1e4f68d7.
+- The first trim was taken for the whole tail. Removing it halved the median and hardly moved the p99.
+- The simulated region hid the benchmark's start. There, inverters started at 0 W seconds before the warm-up held them, and the mean home was learned as 300 W instead of 560 W.
+- The first version used floating point, which these modules forbid.
 
 ## Costs
 
-- It is about 190 lines more than the first loop. The wrong guess was that the gateway's part would shrink to a sum.
-- With two of four inverters limited to 30% and levels 150 ms apart, the mean output is within about 2% of the level, where it was within 1%.
-- A large loss is now trimmed under frequent levels too, so its trim outlasts it by up to 20 s, where there was none.
-- A battery that delivers nothing, and moves to another gateway at each reconnection, is found only if it keeps a share for 22 s there.
+- **Lag is no longer chased.** Under random levels 1.2 s apart and inverters of 500 W/s, the loop applies no trim, and the mean output of 480 s is 99.2% to 102.7% of the mean level in nine seeds.
+  The second loop gave 99.4% to 100.5%, because it took lag for a gain. That test's limit went from 0.3% to 0.6% for three seeds, and the setpoints got one of 0.2%.
+- When unknown homes are exchanged for others, the first 2 s can be off by their difference. One test's limit for those seconds went from 2,000 W to 3,360 W, which is that difference.
+  The second loop had held more than it needed there.
+- It is no shorter. The leader lost about 250 lines, and the gateway gained about 310.

@@ -14,8 +14,8 @@ from later readings, took more batteries, and repeated: a new level was 4% to 6%
 | The mean of the released batteries' present output | Not built. It is unknown while all are held, and lost at a failover |
 | **The gateway remembers each home; the leader uses the mean, and then the gateways' sums** | Chosen |
 
-`ResponseMonitor` keeps the output that a battery had when it was last released. Gateways sum that over the held batteries (`displacedWatts`).
-Released plus displaced output does not change when a battery is taken, so `HomeEstimate` filters that sum, and subtracts the displaced part without delay.
+`ResponseMonitor` keeps the output that a battery had when it was last released. Gateways sum that over the released batteries, and count the held ones.
+The leader first filtered that sum plus the held batteries' homes. Since the gateways [filter each meter](control-loop.md), it takes the sum as it is.
 Between a split and the next report, each battery more or less counts as the mean.
 
 `Splitter` drafts setpoints for a number of held batteries, and repeats with a higher number until no more than that run. Batteries at 0 W make up the difference,
@@ -33,7 +33,7 @@ so the sum is exact without a search. With homes, `held` names the running batte
 - **A setpoint near the home's power measures no response time.** Those batteries kept their remembered power for 49 s after a release, and most had been taken while a kettle was on. That was 5% of a low level.
 - **A change of under 0.2% of the level is not split.**
 
-## Results
+## Results with the second loop
 
 In simulated time, one region of field batteries and homes holds 30 random levels of 5% to 70%. A third of the meters count whole watt-hours, and 1% of the inverters are stuck.
 The error is that of the true output, in about 420 windows of 10 s from 30 s after a change. Seed 12 led to one fix, and the others to none.
@@ -51,7 +51,7 @@ Its 72 windows in regions of 1,000 or more had an error of 0.32% at p50 and 2.37
 90 s, while the gain moves from 100% along the edge of its bounds. Moving it at once to the value without noise lowered the simulated p50 in five of six seeds, and the p99 in only one.
 
 In simulated time, what remains is the released homes' own change within the loop's delay of about 7 s: about 130 W times the square root of their number. The last row releases at most
-`(level / (50 x mean home power))^2` homes. It was not kept: it gains little, and would hold every home of a small region. It is three lines in `HeldBatteries.computeMinCount`.
+`(level / (50 x mean home power))^2` homes. It was at first not kept, because it would hold every home of a small region. With an allowance of 64 homes it is now [part of the split](control-loop.md#results).
 
 ## Costs
 

@@ -7,7 +7,7 @@ for one setpoint to each of 15,000 connections, on four cores.
 
 ## Result
 
-[`FanOutBenchmark`](../docs/benchmark.md#a-fan-out-against-hivemq) with `--rounds 15`. The three ran side by side on an idle 32-core machine,
+[`FanOutBenchmark`](../docs/component-benchmarks.md#a-fan-out-against-hivemq) with `--rounds 15`. The three ran side by side on an idle 32-core machine,
 each with four CPUs for the servers and six for the rest. One run each, of 225,000 setpoints:
 
 | Server | p50, ms | p99 | Maximum | Mean cores |

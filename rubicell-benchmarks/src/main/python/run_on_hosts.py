@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one step of a benchmark on separate Linux hosts, with the loss and return of a site. See docs/benchmark.md."""
+"""Runs one step of a benchmark on separate Linux hosts, which lose and regain a site. See docs/separate-hosts.md."""
 
 import argparse
 import csv

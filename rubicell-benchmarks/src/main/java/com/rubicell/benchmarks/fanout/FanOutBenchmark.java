@@ -25,7 +25,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Times one setpoint to every connection, from the request to its arrival. See docs/benchmark.md.
+ * Times one setpoint to every connection, from the request to its arrival. See
+ * docs/component-benchmarks.md.
  */
 @Command(name = "FanOutBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 @SuppressWarnings({"FieldCanBeFinal", "FieldCanBeLocal"}) // picocli sets the options.

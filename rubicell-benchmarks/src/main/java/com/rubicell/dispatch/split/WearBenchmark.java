@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
 
 /**
  * Runs the production split, rotation and wear ledger through a simulated week, beside pro rata.
- * Its argument is a directory with boal.csv and fpn.csv; docs/benchmark.md describes the week.
+ * Its argument is a directory with boal.csv and fpn.csv; docs/component-benchmarks.md describes the
+ * week.
  */
 public final class WearBenchmark {
   private static final int UNIT_COUNT = 16;

@@ -56,7 +56,8 @@ final class LowRampSegment {
       if (segmentMillis >= MIN_RAMP_MILLIS / SEGMENT_DIVISOR
           && ((watts[i] == endWatts && isZero(watts[i + 1], peakWatts))
               || (watts[i + 1] == endWatts && isZero(watts[i], peakWatts)))) {
-        return !isZero(endWatts, peakWatts) && Math.abs(endWatts) * (SEGMENT_DIVISOR - 2) <= peakWatts;
+        return !isZero(endWatts, peakWatts)
+            && Math.abs(endWatts) * (SEGMENT_DIVISOR - 2) <= peakWatts;
       }
     }
     return false;

@@ -145,14 +145,15 @@ final class SetpointColumn {
   }
 
   /**
-   * As {@link #scaleTo}, but setpoints below {@code leastWatts} are gathered on fewer
-   * batteries. Those move more than their share of the energy, so they are the ones with the most
-   * to spare, and each rotation chooses them again.
+   * As {@link #scaleTo}, but setpoints below {@code leastWatts} are gathered on fewer batteries.
+   * Those move more than their share of the energy, so they are the ones with the most to spare,
+   * and each rotation chooses them again.
    *
    * @param usableJoules by offset
    * @param fullPowerMillis how long these setpoints would take to move the level's remaining energy
    */
-  int[] scaleToDeliverable(long levelWatts, int leastWatts, IntToLongFunction usableJoules, long fullPowerMillis) {
+  int[] scaleToDeliverable(
+      long levelWatts, int leastWatts, IntToLongFunction usableJoules, long fullPowerMillis) {
     int[] setpoints = scaleTo(levelWatts);
     if (levelWatts == totalWatts) {
       return setpoints;
@@ -183,7 +184,8 @@ final class SetpointColumn {
     for (int minWatts : new int[] {Capacity.MIN_WATTS, 0}) {
       for (int offset = 0; offset < setpoints.length && gatheredWatts > 0; offset++) {
         if (Math.abs(setpoints[offset]) >= minWatts) {
-          int extraWatts = (int) Math.min(gatheredWatts, getWatts(offset) - Math.abs(setpoints[offset]));
+          int extraWatts =
+              (int) Math.min(gatheredWatts, getWatts(offset) - Math.abs(setpoints[offset]));
           setpoints[offset] += directionSign * extraWatts;
           gatheredWatts -= extraWatts;
         }

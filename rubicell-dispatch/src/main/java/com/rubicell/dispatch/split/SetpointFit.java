@@ -153,8 +153,8 @@ final class SetpointFit {
 
   /**
    * An instruction's own entry has only the operator's points, and setpoints that each battery can
-   * hold to its end. Returns whether it lacks a point at or near 0 W, or whether setpoints that are too
-   * small to be delivered make up a material error, and more than one remainder.
+   * hold to its end. Returns whether it lacks a point at or near 0 W, or whether setpoints that are
+   * too small to be delivered make up a material error, and more than one remainder.
    */
   private boolean isCoarse() {
     Profile profile = assignment.profile();

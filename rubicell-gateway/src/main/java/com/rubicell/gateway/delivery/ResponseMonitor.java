@@ -253,8 +253,8 @@ final class ResponseMonitor extends FailureDetector {
   }
 
   /**
-   * Returns how many witnesses are needed to show that an unresponsive one is not merely
-   * slow, as all of one vendor's may be together.
+   * Returns how many witnesses are needed to show that an unresponsive one is not merely slow, as
+   * all of one vendor's may be together.
    */
   int countRequiredWitnesses() {
     if (!isUnresponsive()) {
@@ -267,7 +267,9 @@ final class ResponseMonitor extends FailureDetector {
     return isResponseMeasured ? MEASURED_WITNESS_COUNT : UNMEASURED_WITNESS_COUNT;
   }
 
-  /** Returns whether the battery has been asked to respond lately, and so shows how fast that is. */
+  /**
+   * Returns whether the battery has been asked to respond lately, and so shows how fast that is.
+   */
   boolean isWitness() {
     return isHeld || lastSecond - changeSecond < MAX_RESPONSE_SECONDS || motion != Motion.FOLLOWING;
   }

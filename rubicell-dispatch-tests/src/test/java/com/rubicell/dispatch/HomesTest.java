@@ -4,10 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.Resplit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +171,51 @@ class HomesTest {
       // Until the next report, homes of up to 1,360 W may replace these three of 720 W in all.
       int toleranceWatts = second < 3 ? 3 * 1_360 - 720 : second < 10 ? 2_000 : 1_000;
       assertEquals(10_000, sumOutputWatts(), toleranceWatts, "second " + second);
+    }
+  }
+
+  /** Each ramp passes 0 W, the released output and the capacity, which all get a point. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_011, 23_029, 250_007})
+  void statesARampsLevelWithinTwoWattsAtEachFurtherPoint(int rampMillis) {
+    connectHomes(10, index -> 300 + 137 * index);
+    int[] offsetsMillis = IntStream.range(0, 8).map(point -> point * rampMillis).toArray();
+    long[] watts = {37_591, -29_843, 39_443, -31_378, 37_141, -25_553, 41_017, -30_011};
+    long startMillis =
+        fixture
+            .requireAccepted(
+                new InstructionRequest(
+                    "ramps",
+                    fixture.simulation.getTimeMillis(),
+                    List.of("north"),
+                    0,
+                    Optional.empty(),
+                    offsetsMillis,
+                    watts))
+            .startMillis();
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test",
+            DispatchRequest.BatteryAction.EXCLUDE,
+            IntStream.range(0, 7).mapToObj(index -> "north-" + index).toList()));
+    fixture.runForMillis(Math.min(7L * rampMillis - 1_000, 400_000));
+    List<Resplit> resplits =
+        fixture.readEntries().stream()
+            .flatMap(
+                entry -> DispatchEntry.decode(entry).flatMap(DispatchEntry::findResplit).stream())
+            .toList();
+    assertTrue(resplits.size() > 2 && resplits.size() < 60, resplits.size() + " re-splits");
+    for (Resplit resplit : resplits) {
+      for (int point = 0; point < resplit.shortfallWatts().length; point++) {
+        long offsetMillis =
+            resplit.startMillis() + resplit.pointOffsetsMillis()[point] - startMillis;
+        int segment = (int) Math.min(6, offsetMillis / rampMillis);
+        double fraction = (double) offsetMillis / rampMillis - segment;
+        assertEquals(
+            watts[segment] + fraction * (watts[segment + 1] - watts[segment]),
+            (double) (resplit.split().levelWatts()[point] + resplit.shortfallWatts()[point]),
+            2);
+      }
     }
   }
 

@@ -32,3 +32,12 @@ every 740 (B4), kept its batteries' shares for ever, and a silent one kept them 
 A battery on a gateway without a grant cannot be stopped until it has moved or its lease ends. In the runs of
 [leader-placement.md](leader-placement.md) with such gateways, `hold_overrun_ms` was 11 to 15 s. Under 300 ms of delay a gateway stays
 registered, so every acknowledgement waits the whole barrier of 252 ms.
+
+## A shard that is itself at fault
+
+With 2,000,000 connections, two metering hosts lost half of their CPU, and one shard changed its leader five times in 30 s. At any time some gateways had no leader for it, and a few of their peers did.
+One offer among eight was enough, so 24 gateways at once disconnected 25,000 clients a second, and over 100,000 batteries left dispatch for the sake of readings that they would have kept anyway.
+
+A gateway whose grants are on time now needs offers from half of the peers that it asks, and a peer whose uploads have stalled makes none. It then takes 15 s instead of 3, so that advised clients connect
+elsewhere before they lose their session. That fits the 30 s of the liveness promise. Never moving for metering's sake was rejected, because one cut link would then block a gateway's readings for ever.
+`FailoverAdviceTest.keepsItsClientsLongerWhileItCanStillDispatch` is the test.

@@ -46,6 +46,12 @@ public final class ConnectionShedder {
    */
   private static final int SHEDDING_MILLIS = 3000;
 
+  /**
+   * While only readings wait, a connected battery is still dispatched. So advised clients get time
+   * to connect elsewhere first, and the others to stay if the fault ends.
+   */
+  private static final int SLOW_SHEDDING_MILLIS = 15_000;
+
   /** Gateways that regain service after a common outage do so within this time of each other. */
   private static final int MIN_HEALTHY_MILLIS = 5000;
 
@@ -67,8 +73,10 @@ public final class ConnectionShedder {
   private final int windowMillis;
   private final long originNanos;
   private final OutageDetector outages;
+  private final OutageDetector grantOutages;
   private final Map<NodeId, ReceivedOffer> offerByPeer = new TreeMap<>();
   private double peersPerSample;
+  private int sampleSize;
   private long tickMillis;
   private long grantMillis;
   private long probeMillis;
@@ -94,6 +102,7 @@ public final class ConnectionShedder {
     windowMillis = settings.deliveryWindowMillis();
     originNanos = environment.getMonotonicNanos();
     outages = new OutageDetector(settings, FAILURE_MILLIS);
+    grantOutages = new OutageDetector(settings, FAILURE_MILLIS);
     environment.registerHandler(
         ConnectionOfferRequest.class,
         Set.of(NodeRole.GATEWAY),
@@ -102,6 +111,7 @@ public final class ConnectionShedder {
           IntStream.range(0, request.shardCount()).forEach(gateway.uploader::trackShard);
           if (outages.getMillisSinceTimeout() >= MIN_HEALTHY_MILLIS
               && !gateway.isSaturated()
+              && gateway.uploader.getStatistics().stalledShardCount() == 0
               && canServe(windowMillis / 4)) {
             environment.send(
                 peer, new ConnectionOffer(maxConnectionCount - gateway.connectionCount.get()));
@@ -142,7 +152,11 @@ public final class ConnectionShedder {
   private void handleTick() {
     long nowMillis = getNowMillis();
     outages.advanceTime(nowMillis - tickMillis);
+    grantOutages.advanceTime(nowMillis - tickMillis);
     tickMillis = nowMillis;
+    if (gateway.delivery.getGrantAgeMillis() <= windowMillis / 2) {
+      grantOutages.recordService();
+    }
     if (canServe(windowMillis / 2)) {
       outages.recordService();
     } else if (nowMillis < probationEndMillis) {
@@ -163,7 +177,7 @@ public final class ConnectionShedder {
     boolean wasShedding = isShedding;
     isShedding = hasFailed && countOfferedConnections() > gateway.connectionCount.get();
     if (isShedding && !wasShedding && gateway.connectionCount.get() > 0) {
-      sheddingEndMillis = nowMillis + SHEDDING_MILLIS;
+      sheddingEndMillis = nowMillis + SLOW_SHEDDING_MILLIS;
       probationEndMillis = nowMillis + MIN_HEALTHY_MILLIS;
       LOGGER.warn(
           "Moving {} connections to other gateways, because this one {}",
@@ -175,6 +189,9 @@ public final class ConnectionShedder {
     // In an outage of the whole cluster, every port has closed before the first client tries one.
     gateway.advisesFailover = isShedding || lacksGrant(FAILURE_MILLIS + PROBE_INTERVAL_MILLIS);
     if (isShedding) {
+      if (grantOutages.hasOutage()) {
+        sheddingEndMillis = Math.min(sheddingEndMillis, nowMillis + SHEDDING_MILLIS);
+      }
       gateway.disconnectPart((int) Math.max(1, (sheddingEndMillis - nowMillis) / TICK_MILLIS));
     }
   }
@@ -184,6 +201,7 @@ public final class ConnectionShedder {
     int ownIndex = environment.getNodeId().index();
     List<NodeId> peers =
         gatewaySource.get().stream().filter(peer -> peer.index() != ownIndex).toList();
+    sampleSize = Math.min(peers.size(), MAX_SAMPLE_SIZE);
     peersPerSample = Math.max(1, (double) peers.size() / MAX_SAMPLE_SIZE);
     return peers.stream()
         .sorted(
@@ -198,6 +216,10 @@ public final class ConnectionShedder {
     offerByPeer
         .values()
         .removeIf(offer -> tickMillis - offer.receiveMillis() > OFFER_LIFETIME_MILLIS);
+    // A shard that few gateways reach is itself at fault, and moving would only stop dispatch.
+    if (!grantOutages.hasOutage() && !isShedding && 2 * offerByPeer.size() < sampleSize) {
+      return 0;
+    }
     return peersPerSample
         * offerByPeer.values().stream().mapToLong(ReceivedOffer::connectionCount).sum();
   }

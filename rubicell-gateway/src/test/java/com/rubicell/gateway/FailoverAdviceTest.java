@@ -7,16 +7,21 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.gateway.ConnectionShedder.ConnectionOffer;
 import com.rubicell.gateway.ConnectionShedder.ConnectionOfferRequest;
+import com.rubicell.mqtt.ChannelStream;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.Revocations;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailoverAdviceTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -80,6 +85,48 @@ class FailoverAdviceTest {
 
     assertEquals(8, askedPeers.size());
     assertTrue(secondShedder.isShedding());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2, 1000, 1450", "false, 3, 1500, 1500", "true, 3, 0, 0"})
+  void keepsItsClientsLongerWhileItCanStillDispatch(
+      boolean losesGrants, int peerCount, int minCount, int maxCount) {
+    NodeId peer = NodeId.of(NodeRole.GATEWAY, 2);
+    Environment peerEnvironment = fixture.simulation.startNode(peer);
+    peerEnvironment.registerHandler(
+        ConnectionOfferRequest.class,
+        Set.of(NodeRole.GATEWAY),
+        (source, _) -> peerEnvironment.send(source, new ConnectionOffer(10_000)));
+    Gateway second = fixture.startSecondGateway();
+    new ConnectionShedder(
+        fixture.getEnvironment(GatewayFixture.SECOND_GATEWAY),
+        fixture.settings,
+        second,
+        () ->
+            IntStream.range(2, 2 + peerCount)
+                .mapToObj(index -> NodeId.of(NodeRole.GATEWAY, index))
+                .toList(),
+        10_000);
+    second.uploader.trackShard(0);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    for (int count = 0; count < 1500; count++) {
+      second.countNewConnection();
+      var stream = new ChannelStream(new EmbeddedChannel());
+      stream.startReceiving(second.acceptStream(stream, Optional.empty()));
+    }
+
+    (losesGrants ? fixture.settings.getDispatchReplicas() : fixture.settings.getMeteringReplicas(0))
+        .forEach(
+            replica ->
+                fixture.simulation.getNetwork().blockLink(replica, GatewayFixture.SECOND_GATEWAY));
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+
+    long openCount =
+        IntStream.range(0, 1500)
+            .mapToObj(second::findConnection)
+            .filter(connection -> connection != null && !connection.isClosed())
+            .count();
+    assertTrue(openCount >= minCount && openCount <= maxCount, "openCount=" + openCount);
   }
 
   private ConnectionShedder createShedder(Environment environment, Gateway gateway) {

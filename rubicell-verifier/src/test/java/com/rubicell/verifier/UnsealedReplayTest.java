@@ -38,6 +38,8 @@ class UnsealedReplayTest {
 
   enum Scenario {
     LIVE,
+    /** The replay begins late in each period, as after a restart, and uses several threads. */
+    BACKLOG,
     /** A reading arrives long before its second, so its class is not final when it is reached. */
     EARLY_READING,
     /** The last seal cuts a shard before entries that were already replayed. */
@@ -55,7 +57,9 @@ class UnsealedReplayTest {
     "1,OLD_CUT,5,0",
     "2,LIVE,6,0",
     "2,LIVE,7,0",
-    "2,OLD_CUT,8,0"
+    "2,OLD_CUT,8,0",
+    "2,BACKLOG,9,0",
+    "4,BACKLOG,10,0"
   })
   void writesTheSameFiles(
       int algorithmVersion, Scenario scenario, long seed, int expectedFallbackCount)
@@ -66,13 +70,16 @@ class UnsealedReplayTest {
     for (Entry entry : writeJournals(algorithmVersion, scenario, new SplittableRandom(seed))) {
       reference.appendEntry(entry);
       incremental.appendEntry(entry);
-      if (scenario == Scenario.LIVE
+      if ((scenario == Scenario.LIVE || scenario == Scenario.BACKLOG)
           && entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
         overwriteFirstPayloads(entry.header().timeMillis() / 1000 / PERIOD_SECONDS - 1);
       }
       incremental.settleNewSeals();
       try {
-        incremental.replayUnsealedEntries();
+        if (scenario != Scenario.BACKLOG
+            || entry.header().timeMillis() / 1000 % PERIOD_SECONDS >= 170) {
+          incremental.replayUnsealedEntries();
+        }
       } catch (VerificationException _) {
         fallbackCount++;
       }

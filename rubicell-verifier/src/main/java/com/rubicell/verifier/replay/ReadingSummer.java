@@ -7,6 +7,7 @@ import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.verifier.bundle.PayloadChunk;
+import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.bundle.VerificationException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,10 +15,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Adds a period's sealed readings to totals, on several threads. */
-record ReadingSummer(JournalSource source, PeriodInputs inputs) {
+/**
+ * Adds a period's readings to totals, on several threads.
+ *
+ * @param reader reads the chunks that {@link #addReadings} gets
+ * @param endSecond a reading from this second offset on is an error
+ */
+record ReadingSummer(
+    JournalSource source, PeriodInputs inputs, SealedFileReader reader, int endSecond) {
   /** With fewer, a worker's own totals cost more to allocate and merge than it saves. */
   private static final int MIN_CHUNKS_PER_WORKER = 2;
+
+  ReadingSummer(JournalSource source, PeriodInputs inputs) {
+    this(source, inputs, source.getReader(), inputs.interval().seconds());
+  }
 
   /** Sums the readings in {@code ranges} from the start, with {@code corrections}. */
   ReadingTotals sumReadings(List<JournalRange> ranges, MeterCorrections corrections) {
@@ -34,9 +45,13 @@ record ReadingSummer(JournalSource source, PeriodInputs inputs) {
     int workerCount =
         Math.min(source.getWorkers().threadCount(), chunks.size() / MIN_CHUNKS_PER_WORKER);
     if (workerCount < 2 || !addInAnyOrder(interleaveFiles(chunks), totals, workerCount)) {
-      var batch = new ReadingBatch();
-      chunks.forEach(chunk -> addChunk(chunk, batch, totals));
+      addInOrder(chunks, totals);
     }
+  }
+
+  void addInOrder(List<PayloadChunk> chunks, ReadingTotals totals) {
+    var batch = new ReadingBatch();
+    chunks.forEach(chunk -> addChunk(chunk, batch, totals));
   }
 
   /**
@@ -93,13 +108,11 @@ record ReadingSummer(JournalSource source, PeriodInputs inputs) {
   }
 
   private void addChunk(PayloadChunk chunk, ReadingBatch batch, ReadingTotals totals) {
-    source
-        .getReader()
-        .readPayloads(
-            chunk,
-            (header, buffer) -> {
-              batch.decode(buffer, 0, header.payloadLength(), inputs.interval().seconds());
-              totals.addBatch(header.journalId() - JournalIds.forShard(0), header.index(), batch);
-            });
+    reader.readPayloads(
+        chunk,
+        (header, buffer) -> {
+          batch.decode(buffer, 0, header.payloadLength(), endSecond);
+          totals.addBatch(header.journalId() - JournalIds.forShard(0), header.index(), batch);
+        });
   }
 }

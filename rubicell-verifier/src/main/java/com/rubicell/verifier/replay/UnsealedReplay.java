@@ -5,13 +5,11 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Seal;
-import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.verifier.bundle.PayloadChunk;
-import com.rubicell.verifier.bundle.SealedFileReader;
 import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.store.SpoolCursor;
 import java.io.IOException;
@@ -36,12 +34,16 @@ final class UnsealedReplay {
   /** How far a reading's second may end after the time of its entry. */
   private static final long READING_LEAD_MILLIS = 10_000;
 
+  /** A longer step, as after a restart, repays the totals that each further thread needs. */
+  private static final long BACKLOG_MILLIS = 120_000;
+
+  private static final int CHUNK_ENTRY_COUNT = 16;
+
   private final JournalSource source;
   private final RangeSpool spool;
   private final long sealNumber;
   private final DispatchReplay dispatch;
   private final Registry registry;
-  private final ReadingBatch batch = new ReadingBatch();
 
   /** By journal id. */
   private final List<SpoolCursor> cursors = new ArrayList<>();
@@ -97,8 +99,9 @@ final class UnsealedReplay {
                 * PeriodInterval.MILLIS_PER_SECOND;
     // The readings in earlier seals' ranges come first, and they reach up to this range's start.
     if (finalUntilMillis - READING_LEAD_MILLIS > startMillis) {
+      boolean isBacklog = timeMillis - Math.max(startMillis, lastStepMillis) > BACKLOG_MILLIS;
       lastStepMillis = timeMillis;
-      sumReadings(interval.period(), finalUntilMillis);
+      sumReadings(interval.period(), finalUntilMillis, isBacklog);
     }
   }
 
@@ -145,7 +148,8 @@ final class UnsealedReplay {
     }
   }
 
-  private void sumReadings(long period, long finalUntilMillis) throws IOException {
+  private void sumReadings(long period, long finalUntilMillis, boolean isBacklog)
+      throws IOException {
     var carried = dispatch.getResult().closingInputs();
     var earlierReadings = new ArrayList<PayloadChunk>();
     if (marketCursor == null) {
@@ -180,27 +184,24 @@ final class UnsealedReplay {
                     .map(seconds -> seconds.totals().transferTo(inputs))
                     .orElseGet(() -> new ReadingTotals(inputs)),
                 endSecond));
-    earlierReadings.forEach(chunk -> addChunk(source.getReader(), chunk, endSecond));
+    // A reading from endSecond on fails the replay, because its class may still change.
+    ReadingTotals totals = summed.orElseThrow().totals();
+    new ReadingSummer(source, inputs, source.getReader(), endSecond)
+        .addInOrder(earlierReadings, totals);
     while (cursors.size() < spool.getJournalCount()) {
       cursors.add(spool.openCursor(cursors.size(), period));
     }
+    var chunks = new ArrayList<PayloadChunk>();
     for (SpoolCursor cursor : cursors.subList(JournalIds.forShard(0), cursors.size())) {
       cursor
           .advanceWhile(header -> header.timeMillis() <= finalUntilMillis - READING_LEAD_MILLIS)
-          .ifPresent(chunk -> addChunk(SpoolCursor.CHUNK_READER, chunk, endSecond));
+          .ifPresent(chunk -> chunks.addAll(chunk.split(CHUNK_ENTRY_COUNT)));
     }
-  }
-
-  /** Fails if a reading's second is not before {@code endSecond}, because its class may change. */
-  private void addChunk(SealedFileReader reader, PayloadChunk chunk, int endSecond) {
-    reader.readPayloads(
-        chunk,
-        (header, buffer) -> {
-          batch.decode(buffer, 0, header.payloadLength(), endSecond);
-          summed
-              .orElseThrow()
-              .totals()
-              .addBatch(header.journalId() - JournalIds.forShard(0), header.index(), batch);
-        });
+    var summer = new ReadingSummer(source, inputs, SpoolCursor.CHUNK_READER, endSecond);
+    if (isBacklog) {
+      summer.addReadings(chunks, totals);
+    } else {
+      summer.addInOrder(chunks, totals);
+    }
   }
 }

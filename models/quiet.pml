@@ -14,10 +14,10 @@
 #ifndef MAX_INDEX
 #define MAX_INDEX 3
 #endif
-#define MAX_SEQUENCE 3
+#define MAX_SEQUENCE 2
 
 mtype = { QUIET, AWAITING_GRANT, ACTIVE };
-typedef Report { byte term; byte appliedIndex; bool isActive = true };
+typedef Report { byte term; byte appliedIndex; bool isActive = true; bool isPassive };
 
 /* The latest setpoints at each committed index. Entry 1 is an instruction for the region. */
 byte latestIndexes[MAX_INDEX + 1] = 1;
@@ -37,6 +37,10 @@ byte appliedIndex = 1;
 byte grantTerm;
 byte sequence;
 
+/* A passive gateway needs a grant for new setpoints too, and so does one that awaits this entry. */
+bool isPassive;
+byte passiveEndIndex;
+
 /* The answer to the request that made the region active again. pendingIndex is 0 without one. */
 byte pendingIndex;
 byte pendingTerm;
@@ -48,6 +52,7 @@ inline createReport() {
   sequence++;
   reports[sequence].term = grantTerm;
   reports[sequence].appliedIndex = appliedIndex;
+  reports[sequence].isPassive = isPassive;
   reports[sequence].isActive = phase != QUIET
 }
 
@@ -93,7 +98,8 @@ end:
           && reports[heldSequences[replica]].term == replica
 #endif
 #ifndef MUTATION_IGNORE_UNAPPLIED_SETPOINTS
-          && reports[heldSequences[replica]].appliedIndex >= latestIndexes[index - 1]
+          && (reports[heldSequences[replica]].isPassive
+            || reports[heldSequences[replica]].appliedIndex >= latestIndexes[index - 1])
 #endif
         ) -> acknowledgedIndex = index
       :: else
@@ -110,8 +116,26 @@ end:
   :: d_step { /* Apply an entry. New setpoints need no request. */
       appliedIndex < commitIndex;
       appliedIndex++;
-      phase = (latestIndexes[appliedIndex] == appliedIndex -> ACTIVE : phase);
+      if
+      :: (latestIndexes[appliedIndex] == appliedIndex
+#ifndef MUTATION_PASSIVE_GATEWAY_ACTIVATES
+          && !isPassive
+#endif
+#ifndef MUTATION_PASSIVE_ENDS_WITHOUT_GRANT
+          && appliedIndex > passiveEndIndex
+#endif
+        ) -> phase = ACTIVE
+      :: else
+      fi;
       pendingIndex = (phase == ACTIVE -> 0 : pendingIndex)
+    }
+  :: d_step { !isPassive; isPassive = true }
+  :: d_step { /* Request a grant, as below, with a report that is no longer passive. */
+      isPassive && sequence < MAX_SEQUENCE;
+      isPassive = false;
+      createReport();
+      heldSequences[leaderTerm] = sequence;
+      passiveEndIndex = commitIndex
     }
   :: d_step { grantTerm < leaderTerm; grantTerm = leaderTerm }
   :: d_step { sequence < MAX_SEQUENCE; createReport() }

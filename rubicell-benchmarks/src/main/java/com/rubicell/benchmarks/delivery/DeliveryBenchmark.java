@@ -80,6 +80,9 @@ public final class DeliveryBenchmark implements Callable<Integer> {
       description = "The time of each packet in a queue that a gateway's links share.")
   private int sharedQueueMicros;
 
+  @Option(names = "--stragglers", description = "Gateways that stall for a third of the time.")
+  private int stragglerCount;
+
   private final Simulation simulation = new Simulation(1);
   private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final DeliveryTimes deliveryTimes = new DeliveryTimes();
@@ -100,6 +103,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
     DispatchClient client = startReplicas();
     enrolFleet(client, workload.fleet());
     connectFleet(workload.fleet());
+    gateways.stream().limit(stragglerCount).forEach(SimulatedGateway::startStalls);
     for (ScheduledInstruction instruction : workload.instructions()) {
       long offsetMillis = instruction.offsetMillis();
       if (!instruction.isCancellation()) {

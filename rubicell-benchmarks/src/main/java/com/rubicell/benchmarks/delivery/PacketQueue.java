@@ -9,6 +9,10 @@ final class PacketQueue {
     this.packetNanos = packetNanos;
   }
 
+  void stallUntil(long timeNanos) {
+    idleNanos = Math.max(idleNanos, timeNanos);
+  }
+
   /** Returns how long a packet that enters at {@code nowNanos} takes to pass. */
   long addPacket(long nowNanos) {
     idleNanos = Math.max(idleNanos, nowNanos) + packetNanos;

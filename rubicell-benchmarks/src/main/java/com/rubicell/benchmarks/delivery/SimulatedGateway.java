@@ -28,6 +28,8 @@ final class SimulatedGateway implements BatterySink {
   /** A record costs this fraction of a packet. */
   private static final int RECORDS_PER_PACKET = 16;
 
+  private static final long MAX_STALL_NANOS = 100_000_000;
+
   private record Packet(long arrivalNanos, int recordCount, Runnable handler) {}
 
   final PacketQueue sharedQueue;
@@ -41,6 +43,7 @@ final class SimulatedGateway implements BatterySink {
 
   private final ArrayDeque<Packet> input = new ArrayDeque<>();
   private final Simulation simulation;
+  private final SimulatedEnvironment thread;
   private final long packetNanos;
   private long busyNanos;
   private int unflushedRecordCount;
@@ -55,7 +58,7 @@ final class SimulatedGateway implements BatterySink {
     this.simulation = simulation;
     this.packetNanos = packetNanos;
     this.sharedQueue = sharedQueue;
-    SimulatedEnvironment thread = simulation.startNode(node);
+    thread = simulation.startNode(node);
     thread.setComputationClock(() -> busyNanos);
     environment = new TimedEnvironment(thread);
     delivery =
@@ -116,6 +119,16 @@ final class SimulatedGateway implements BatterySink {
   @Override
   public void closeSession(BatterySession session, String reason) {
     throw new IllegalStateException("the gateway closed a session: " + reason);
+  }
+
+  /** Stops the gateway and its links for a third of the time, as a host without enough CPU does. */
+  void startStalls() {
+    long stallNanos = thread.getRandom().nextLong(MAX_STALL_NANOS);
+    thread.pause();
+    sharedQueue.stallUntil(simulation.getElapsedNanos() + stallNanos);
+    simulation.schedule(stallNanos, thread::resume);
+    simulation.schedule(
+        stallNanos + thread.getRandom().nextLong(2 * MAX_STALL_NANOS), this::startStalls);
   }
 
   void receivePacket(int recordCount, Runnable handler) {

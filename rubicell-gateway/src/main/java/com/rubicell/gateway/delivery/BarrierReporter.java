@@ -35,6 +35,8 @@ final class BarrierReporter {
   private long announcementIndex;
   private long heldUntilMillis;
   private long timerMillis = Long.MAX_VALUE;
+  private long passiveEndMillis = SessionTiming.NO_TIME;
+  private boolean isPassive;
   private boolean isCheckScheduled;
 
   BarrierReporter(
@@ -49,7 +51,8 @@ final class BarrierReporter {
     this.leaderTracker = leaderTracker;
     this.regions = regions;
     this.sink = sink;
-    this.report = new BarrierReport(incarnation, 0, 0, 0, 0, List.of(), new byte[0], new long[0]);
+    this.report =
+        new BarrierReport(incarnation, 0, 0, 0, 0, List.of(), new byte[0], new long[0], false);
   }
 
   /** Returns the report for a grant request. */
@@ -70,8 +73,18 @@ final class BarrierReporter {
 
   /** Allows a region to send the setpoints of an entry that no report has covered yet. */
   void activateRegion(GatewayRegion region) {
-    activeRegionIndexes.set(region.regionIndex);
-    region.activationMillis = SessionTiming.NO_TIME;
+    if (!isPassive && clock.getGrantMillis() > passiveEndMillis) {
+      activeRegionIndexes.set(region.regionIndex);
+      region.activationMillis = SessionTiming.NO_TIME;
+    }
+  }
+
+  /**
+   * See {@link BarrierReport#isPassive}. Its end takes effect with the grant of a later request.
+   */
+  void setPassive(boolean isRequested) {
+    passiveEndMillis = isPassive ? clock.getNowMillis() : passiveEndMillis;
+    isPassive = isRequested;
   }
 
   /** Returns whether the region may send a setpoint. A quiet one first needs the next grant. */
@@ -204,6 +217,7 @@ final class BarrierReporter {
     if (isUrgent
         || reportedIndex != report.appliedIndex()
         || announcementTerm != report.announcementTerm()
+        || isPassive != report.isPassive()
         || !Arrays.equals(activeRegions, report.activeRegions())) {
       report =
           new BarrierReport(
@@ -214,7 +228,8 @@ final class BarrierReporter {
               announcementIndex,
               oldestInFlight,
               linkClasses.toByteArray(),
-              activeRegions);
+              activeRegions,
+              isPassive);
     }
     if (isUrgent) {
       pacer.recordChange();

@@ -166,7 +166,7 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   public DeliveryStatistics getStatistics() {
-    return sender.getStatistics();
+    return sender.inFlight.getStatistics();
   }
 
   /**
@@ -306,7 +306,8 @@ public final class GatewayDelivery implements EnrolmentView {
             clock.getGrantAgeMillis(),
             appliedIndex,
             hasGap,
-            barrierReporter.refreshReport()));
+            barrierReporter.refreshReport(),
+            sender.inFlight.lateAnswers.computePercent(clock.getNowMillis())));
   }
 
   private void handleAnnouncement(InstructionAnnouncement announcement) {
@@ -354,6 +355,7 @@ public final class GatewayDelivery implements EnrolmentView {
     }
     update.grant().ifPresent(clock::acceptGrant);
     update.grant().ifPresent(grant -> barrierReporter.setTerm(grant.term()));
+    update.grant().ifPresent(grant -> barrierReporter.setPassive(grant.isStraggler()));
     if (update.feedId() > feedId) {
       feedId = update.feedId();
       reporter.startFeed(source, feedId);

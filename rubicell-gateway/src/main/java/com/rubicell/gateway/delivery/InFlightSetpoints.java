@@ -15,6 +15,7 @@ final class InFlightSetpoints {
    */
   private static final int PIPELINE_INTERVAL_MILLIS = 20;
 
+  final LateAnswers lateAnswers = new LateAnswers();
   private final ClusterSettings settings;
   private final GatewayClock clock;
   private final BatterySink sink;
@@ -23,6 +24,7 @@ final class InFlightSetpoints {
   private final SendLimiter limiter;
   private final MutableSetpoint setpoint = new MutableSetpoint();
   private final QueueDelay queueDelay = new QueueDelay();
+  private int lastConnectionKey;
   private long sentCount;
   private long appliedCount;
   private long expiredCount;
@@ -116,10 +118,18 @@ final class InFlightSetpoints {
       BatterySession session, BatteryLink.Answer answer, long sentMillis, long nowMillis) {
     BatteryLink link = session.link;
     if (link.isMeasured()) {
+      int connectionKey = session.group == null ? session.getHandle() : ~session.group.number;
+      boolean isFirstInPacket = connectionKey != lastConnectionKey;
+      lastConnectionKey = connectionKey;
       queueDelay.recordAnswer(
           (int) (nowMillis - sentMillis) - link.getMinRoundTripMillis(),
-          session.group == null ? session.getHandle() : ~session.group.number,
+          isFirstInPacket,
           nowMillis);
+      int windowMillis = settings.deliveryWindowMillis();
+      long linkWindowMillis = link.computeWindowMillis(windowMillis);
+      if (isFirstInPacket && linkWindowMillis < BatteryLink.computeMaxWindowMillis(windowMillis)) {
+        lateAnswers.recordAnswer(nowMillis - sentMillis > linkWindowMillis);
+      }
     }
     link.recordAnswer(
         answer,

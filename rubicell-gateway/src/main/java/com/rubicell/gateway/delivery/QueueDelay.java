@@ -17,18 +17,15 @@ final class QueueDelay {
 
   private int roundMinMillis = Integer.MAX_VALUE;
   private int connectionCount;
-  private int lastConnectionKey;
   private long roundEndMillis;
   private int intervalMinMillis;
   private int previousIntervalMinMillis;
   private int delayMillis;
 
   /** {@code excessMillis} is the round trip less the link's least one. */
-  void recordAnswer(int excessMillis, int connectionKey, long nowMillis) {
+  void recordAnswer(int excessMillis, boolean isFirstInPacket, long nowMillis) {
     roundMinMillis = Math.clamp(excessMillis, 0, roundMinMillis);
-    connectionCount += connectionKey == lastConnectionKey ? 0 : 1;
-    lastConnectionKey = connectionKey;
-    if (connectionCount == ROUND_CONNECTION_COUNT) {
+    if (isFirstInPacket && ++connectionCount == ROUND_CONNECTION_COUNT) {
       if (nowMillis / INTERVAL_MILLIS != roundEndMillis / INTERVAL_MILLIS) {
         previousIntervalMinMillis = intervalMinMillis;
         intervalMinMillis = roundMinMillis;

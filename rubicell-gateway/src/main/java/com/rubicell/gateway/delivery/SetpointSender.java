@@ -21,7 +21,7 @@ final class SetpointSender {
   private final GatewayClock clock;
   private final SendLimiter limiter = new SendLimiter();
   private final LeaseRenewer leases;
-  private final InFlightSetpoints inFlight;
+  final InFlightSetpoints inFlight;
   private final BarrierReporter barrierReporter;
 
   SetpointSender(
@@ -45,10 +45,6 @@ final class SetpointSender {
             limiter,
             new BurstHold(windowMillis),
             this::serveSession);
-  }
-
-  DeliveryStatistics getStatistics() {
-    return inFlight.getStatistics();
   }
 
   /** Sends what a battery that has just reported is missing: a probe, its setpoint or a renewal. */

@@ -23,7 +23,10 @@ final class GatewayFeed {
   /** What the gateway's roster counts for. */
   enum Service {
     NORMAL,
-    /** It has no grants, or much later ones than another gateway. Splits prefer other batteries. */
+    /**
+     * It has no grants, much later ones than another gateway, or far more late answers than most.
+     * Splits prefer other batteries.
+     */
     DEPRIORITIZED,
     /** It has been unable to send for so long that its batteries are no capacity. */
     FAILED
@@ -43,6 +46,9 @@ final class GatewayFeed {
 
   /** The sum of the ticks' intervals since the last grant request. */
   long silentMillis;
+
+  int lateAnswerPercent;
+  boolean isStraggler;
 
   /** Travels with the next update, which is at the latest the next grant. */
   private Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
@@ -110,7 +116,8 @@ final class GatewayFeed {
    *
    * @param deprioritizationMillis the length of an outage from which the service has failed
    */
-  boolean recordTick(int elapsedMillis, int deprioritizationMillis) {
+  boolean recordTick(
+      int elapsedMillis, int deprioritizationMillis, StragglerPolicy stragglerPolicy) {
     Service previous = getService();
     boolean hadRecentSummaries = hasRecentSummaries();
     silentMillis += elapsedMillis;
@@ -122,6 +129,7 @@ final class GatewayFeed {
             && (hasFailed
                 || (usableGrants.isTimedOut()
                     && usableGrants.getOutageMillis() >= deprioritizationMillis));
+    isStraggler = stragglerPolicy.isStraggler(lateAnswerPercent, isStraggler);
     return getService() != previous || hasRecentSummaries() != hadRecentSummaries;
   }
 
@@ -129,7 +137,7 @@ final class GatewayFeed {
     if (hasFailed) {
       return Service.FAILED;
     }
-    return promptGrants.hasOutage() ? Service.DEPRIORITIZED : Service.NORMAL;
+    return promptGrants.hasOutage() || isStraggler ? Service.DEPRIORITIZED : Service.NORMAL;
   }
 
   /** Returns whether {@code report} is the next one. It then needs {@link #finishReport}. */

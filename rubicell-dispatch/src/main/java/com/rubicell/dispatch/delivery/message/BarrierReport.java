@@ -23,6 +23,7 @@ import java.util.Optional;
  * @param activeRegions a bitmap by region index. Any other region is quiet: none of its setpoints
  *     is in flight, and the gateway sends none up to {@code appliedIndex} before it has the grant
  *     for a request that lists the region again
+ * @param isPassive whether a quiet region needs that grant for the setpoints of later entries too
  */
 @MessageId(250)
 public record BarrierReport(
@@ -33,7 +34,8 @@ public record BarrierReport(
     long announcementIndex,
     List<DeliveryKey> oldestInFlight,
     @Since(6) byte[] linkClasses,
-    @Since(6) long[] activeRegions)
+    @Since(6) long[] activeRegions,
+    @Since(6) boolean isPassive)
     implements Message {
   /**
    * Returns whether this gateway allows the acknowledgement of an entry that {@code state} holds.
@@ -49,7 +51,8 @@ public record BarrierReport(
    */
   public boolean areRegionsQuiet(long setpointIndex, BitSet regions, FeedState state) {
     return announcementTerm == state.getAppliedTerm()
-        && appliedIndex >= Math.max(setpointIndex, state.getFleetChangeIndex())
+        && appliedIndex >= state.getFleetChangeIndex()
+        && (isPassive || appliedIndex >= setpointIndex)
         && !regions.intersects(BitSet.valueOf(activeRegions));
   }
 

@@ -34,8 +34,9 @@ public record GatewayUpdate(
    *
    * @param term the term of the leader, which has committed an entry in it
    * @param journalTimeMillis the journal time when the leader sent the grant
+   * @param isStraggler asks the gateway to be {@linkplain BarrierReport#isPassive passive}
    */
-  public record Grant(long term, long requestMillis, long journalTimeMillis) {}
+  public record Grant(long term, long requestMillis, long journalTimeMillis, boolean isStraggler) {}
 
   /**
    * Batteries whose enrolment changed.

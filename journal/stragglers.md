@@ -1,0 +1,36 @@
+# Gateways that lack CPU time
+
+## Problem
+
+[Quiet regions](quiet-regions.md) alone did not lower the typical acknowledgement at 2,000,000 connections: 136 ms against 106, on hosts that withheld more CPU.
+**Wrong guess:** that regions would be quiet a few hundred milliseconds after an instruction. Even 0.7 to 1.2 s after a region's last instruction, 48% of the next ones found
+a setpoint in flight, and only 14% had no wait.
+
+| Gateways, in the first 40 s | Setpoints that expired | Barriers that they held, of 4,000 |
+|---|---|---|
+| 3, on one host | 55% to 57% | 1,480 |
+| 23 more | 18% to 28% | 1,661 |
+| A sample of the rest | 1.3% to 9% | At most 36 each, and mostly 0 to 3 |
+
+Those hosts stopped for tens of milliseconds at a time. A link's estimate ignores such outliers on purpose, so their batteries kept short windows, and splits preferred them.
+Their grants were late too briefly to count. Each resend expired as often as the first attempt, which kept most regions active.
+
+## Decision
+
+A gateway reports the share of its answers that come after their link's window. The leader takes one above 15%, and above three times the median, for a straggler. Expiries would not do as the
+measure, because a straggler soon gets no setpoints, while its probes go on. The median keeps a burst that loads all gateways from counting.
+
+`DeliveryBenchmark` ran 21,600 connections on six gateways for 60 s, with `--packet-us 30 --shared-queue-us 30 --stragglers 1`. Cells are the p99 in ms of acknowledgements and of delivery, for one seed.
+
+| Variant | 330 regions, 6,000 a minute | Irregular bursts, skew 1 | `emergency` |
+|---|---|---|---|
+| No rule | 62, 222 | 152, 247 | 88, 257 |
+| Its batteries are deprioritized | 63, 231 | 97, 238 | 199, 241 |
+| **Also passive, and neither while over 60% of the fleet is held** | 28, 234 | 97, 246 | 88, 257 |
+
+- **A straggler is passive.** Without batteries to change, it still made a region active for each entry until its next report, and the first column did not improve. A passive gateway needs a grant for new
+  setpoints too, so the leader can ignore what it has not applied. For all gateways, that would add about 20 ms to each delivery. `models/quiet.pml` covers the start and the end of this state.
+- **A busy fleet needs its stragglers.** In `emergency`, the changes fell on the others' longest links, whose windows are worse than a straggler's stalls.
+- **Moving its connections** was not tried. That costs handshakes on hosts that may be next to stall.
+
+The rule has been measured only in this model.

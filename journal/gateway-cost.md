@@ -24,7 +24,59 @@ references at a time, and only then runs the handlers. `OutputBatch` and a commi
 
 This keeps the objects, and every rule in them. Columns were the other design. With connections in random order, each column would be another miss, and would need the same prefetching.
 
-## Each change
+## Result
+
+`stress` with 90,000 TLS connections on 6 gateways and 20 CPUs, in the first 40 s after the warm-up. Each gateway had one variant.
+The second run had the busier machine. Figures are µs for a battery-second.
+
+| Variant, first run | Process | Node thread | Its kernel time | Wake-ups a second |
+|---|---|---|---|---|
+| **As committed** | 16.7 | 14.6 | 6.9 | 533 |
+| Edge-triggered epoll | 16.3 | 14.2 | 6.5 | 544 |
+| Reno instead of BBR | 16.5 | 14.4 | 6.5 | 553 |
+| Polling every 10 ms | 16.6 | 14.3 | 6.8 | 490 |
+| Deferred writes every 100 ms instead of 20 | 16.4 | 14.2 | 6.8 | 535 |
+| The compiler's default trap limits | 17.3 | 14.0 | 7.0 | 541 |
+
+| Variant, second run | Process | Node thread | Its kernel time | Wake-ups a second |
+|---|---|---|---|---|
+| **As committed** | 17.3 | 14.8 | 6.8 | 572 |
+| Without the TLS prefetch | 19.3 | 16.6 | 6.8 | 588 |
+| Without the prefetch of Java objects | 17.9 | 15.4 | 6.9 | 584 |
+| Always polling every 1 ms | 18.5 | 16.2 | 6.9 | 948 |
+| Without all three | 20.7 | 18.3 | 7.3 | 915 |
+| Polling every 2 ms while a barrier waits | 17.7 | 14.9 | 6.8 | 584 |
+
+The first run's variants are within the noise, and none was kept. The rest of the way from 35 is the stages, [G1 and the compiler's limits](jvm-tuning.md),
+delivery's own changes, and a machine that was less than half busy.
+
+**Against FlashMQ.** `FanOutBenchmark --tls` ran both servers at the same time, each pinned to one CPU with 12,000 connections, a report each second and a setpoint
+every 8 s (shared, one run). The gateway's process took **14.8 µs** for a battery-second, and FlashMQ 1.27.3 took **35.9**. FlashMQ writes one PUBACK for each report and stores nothing.
+The gateway writes three together, and its figure leaves out the other roles.
+
+## The budget, and what stands in the way
+
+A battery-second of `stress` has about 1.1 reads, 0.45 writes and 3.3 TCP segments. The first column is from an earlier, pinned run with ZGC.
+
+| Item, µs | Before | Now | Floor | What sets the floor |
+|---|---|---|---|---|
+| `send` | 4.9 | 4.4 | 3.3 | One write in 3 s, at 10 µs. On loopback, over half of that is the battery's TCP and its ACK |
+| `recv`, `epoll_wait`, wake-ups | 3.2 | 2.8 | 2.3 | Misses in the socket's structures, which no program can prefetch. io_uring saved 0.5 to 1.3 in a prototype |
+| BoringSSL, its prefetch and `malloc` | 4.3 | 2.3 | 1.0 | A prototype's own record layer took 1.2 with all user code, but the project would then own nonces and key updates |
+| Java and the JVM: messages, delivery, node links, timers | 11.1 | 5.8 | 2 | A flat profile: no method has over 0.3. About a third does not depend on the number of connections |
+| Compilers and the collector | | 2.1 | 0.2 | 1.9 is C2, in a process that is two minutes old |
+| Sum | 23.5 | 17.4 | 8.8 | Sampling adds about 0.7 |
+
+So the gateway is within twice its floor, and half of its thread is the kernel. The Java floor is an estimate. Going further needs fewer packets, which changes the
+protocol or the 3.25 s in which a battery notices a dead gateway, or compiled code at the start.
+
+**Behind hubs** a status and a reading take 0.65 to 0.75 µs in a single-threaded benchmark with 100,000 batteries: 0.13 for prefetching the sessions, and under
+0.08 for each of 35 other methods. Default inlining or trap limits gave 0.60. Decoding each integer with one load saved 0.02, and was not kept.
+
+**Other roles** took 1.8 cores in the first run: dispatch 0.8, settlers 0.36, metering 0.33 and api 0.28. A metering follower's thread takes 22 ms a second for 140 wake-ups,
+and the compilers 0.3 cores in all. The gateway's inlining limits saved a tenth of an api node and a settler, and nothing in metering.
+
+## Earlier steps
 
 | Change (shared, one run each) | Without | With |
 |---|---|---|

@@ -1,5 +1,10 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.protocol.NodeId;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.rubicell.protocol.NodeRole;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -51,6 +56,17 @@ class TelemetrySampleTest {
       long ageMillis = north.ageMillis() + cluster.simulation.getTimeMillis() - sample.timeMillis();
       assertTrue(ageMillis >= 400 && ageMillis <= 2_000, "ageMillis=" + ageMillis);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, 10", "5000, 0"})
+  void waitsAWhileForTheGatewaysFirstReportsToANewLeader(int outageMillis, int expectedCount) {
+    awaitSample();
+    cluster.runForMillis(900);
+    cluster.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
+    cluster.simulation.schedule(outageMillis * 1_000_000L, cluster.simulation.getNetwork()::unblockAllLinks);
+    cluster.restartReplica(cluster.awaitLeader());
+    assertEquals(expectedCount, awaitSample().regions().getFirst().reportingCount());
   }
 
   @Test

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * repeats no sample. One thread at a time may use it.
  */
 public final class TelemetryStream implements AutoCloseable {
-  /** A change of leader delays a sample by under a second. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(2_500);
+  /** A change of leader delays a sample by 1.5 s at most. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(3_000);
 
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final String DATA_PREFIX = "data: ";

@@ -18,8 +18,10 @@ import java.util.stream.IntStream;
 
 /** Takes one sample of all regions in each second of one leadership, for all api nodes. */
 final class TelemetrySampler {
-  /** Until then, a new leader may lack some gateways' first reports. */
-  private static final long FIRST_SAMPLE_DELAY_NANOS = 500_000_000;
+  /** How long a new leader waits for the readings of the batteries that the journal has available. */
+  private static final long MAX_FIRST_DELAY_MILLIS = 1_500;
+
+  private static final long POLL_NANOS = 20_000_000;
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -32,7 +34,8 @@ final class TelemetrySampler {
     this.log = log;
     this.state = state;
     this.delivery = delivery;
-    log.schedule(FIRST_SAMPLE_DELAY_NANOS, this::answerWaiters);
+    long deadlineMillis = log.getTimeMillis() + MAX_FIRST_DELAY_MILLIS;
+ log.schedule(POLL_NANOS, () -> awaitFirstReports(deadlineMillis));
   }
 
   void addWaiter(long lastSecond, Consumer<DispatchReply> responder) {
@@ -74,6 +77,22 @@ final class TelemetrySampler {
         telemetry.reportingBatteryCount(),
         region.getOffsetCount() - region.getVacatedOffsets().cardinality(),
         Math.clamp(readings.computeMeanAgeMillis(timeMillis), 0, Integer.MAX_VALUE));
+  }
+
+  /** Until the gateways' first reports are merged, the sums would show a false dip. */
+  private void awaitFirstReports(long deadlineMillis) {
+    long availableCount = 0;
+    long missingCount = 0;
+    for (int i = 0; i < state.getRegionCount(); i++) {
+      int count = state.getFleet().getRegion(i).countAvailable();
+      availableCount += count;
+      missingCount += Math.max(0, count - delivery.countReportingBatteries(i));
+    }
+    if (1000 * missingCount > availableCount && log.getTimeMillis() < deadlineMillis) {
+      log.schedule(POLL_NANOS, () -> awaitFirstReports(deadlineMillis));
+    } else {
+      answerWaiters();
+    }
   }
 
   private long computeDelayNanos() {

@@ -1,10 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.protocol.NodeId;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.rubicell.protocol.NodeRole;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,10 +7,14 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.TelemetrySample;
 import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ten batteries of one region report once a second. */
 class TelemetrySampleTest {
@@ -64,7 +63,8 @@ class TelemetrySampleTest {
     awaitSample();
     cluster.runForMillis(900);
     cluster.simulation.getNetwork().isolateNodes(List.of(NodeId.of(NodeRole.GATEWAY, 0)));
-    cluster.simulation.schedule(outageMillis * 1_000_000L, cluster.simulation.getNetwork()::unblockAllLinks);
+    cluster.simulation.schedule(
+        outageMillis * 1_000_000L, cluster.simulation.getNetwork()::unblockAllLinks);
     cluster.restartReplica(cluster.awaitLeader());
     assertEquals(expectedCount, awaitSample().regions().getFirst().reportingCount());
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TelemetryStream implements AutoCloseable {
   /** A change of leader delays a sample by 1.5 s at most. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(3_000);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final String DATA_PREFIX = "data: ";

@@ -18,11 +18,19 @@ final class AugmentingPaths {
   private final ShareTable table;
   private final int flowCount;
   private final int rowCount;
+  private boolean hasMetFullRow;
 
   AugmentingPaths(ShareTable table) {
     this.table = table;
     flowCount = table.getFlowCount();
     rowCount = table.getRowCount();
+  }
+
+  /**
+   * Returns whether a row's room has stopped a search. If not, the last failure was a minimum cut.
+   */
+  boolean hasMetFullRow() {
+    return hasMetFullRow;
   }
 
   /** Gives a flow up to {@code joules} more, or makes room for that. Returns whether it could. */
@@ -35,6 +43,7 @@ final class AugmentingPaths {
     }
     for (int importIndex = 1; importIndex < flowCount; importIndex++) {
       BitSet fullRows = listFullRows(direction, importIndex, visitedRows);
+      hasMetFullRow |= !fullRows.isEmpty();
       if (!fullRows.isEmpty()
           && moveLosses(importIndex, fullRows, 10 * joules + MIN_CYCLE_JOULES)) {
         return true;
@@ -205,6 +214,8 @@ final class AugmentingPaths {
     for (long[] edgeCapacities : capacities) {
       storedJoules = Math.min(storedJoules, Proportions.sumValues(edgeCapacities));
     }
+    int firstIndex = path.intStream().min().orElseThrow();
+    table.copySharedFlows(firstIndex);
     var changedRows = new BitSet();
     for (int edge = 0; edge < capacities.length; edge++) {
       long remainingJoules = storedJoules;
@@ -219,9 +230,9 @@ final class AugmentingPaths {
       }
     }
     int[] rows = listRows(changedRows);
-    int firstIndex = flowCount;
+
     for (int i = 0; i < path.size(); i++) {
-      firstIndex = Math.min(firstIndex, path.getInt(i));
+
       for (int row : rows) {
         table.removeSurplus(path.getInt(i), row);
       }

@@ -14,15 +14,17 @@ public final class EnergyPlan {
   /** Bounds an attempt in which paths pass a rounding error from one flow to another. */
   private static final int MAX_PATH_COUNT = 600;
 
+  private final List<Flow> flows;
   private final ShareTable table;
   private final long maxStepCount;
   private final long[] unreservedJoules;
   private long divisionStepCount;
   private boolean hasExchange;
+  private boolean isOptimal = true;
 
   /** Divides all flows, at any cost. */
   public static EnergyPlan create(UsableEnergy initialEnergy, List<Flow> flows) {
-    return new EnergyPlan(initialEnergy, flows, NO_FLOW, Long.MAX_VALUE);
+    return createBounded(initialEnergy, flows, Long.MAX_VALUE);
   }
 
   /**
@@ -30,22 +32,47 @@ public final class EnergyPlan {
    */
   public static EnergyPlan createBounded(
       UsableEnergy initialEnergy, List<Flow> flows, long maxStepCount) {
-    return new EnergyPlan(initialEnergy, flows, NO_FLOW, maxStepCount);
+    var plan = new EnergyPlan(flows, new ShareTable(initialEnergy, flows), maxStepCount);
+    plan.divideFlows(NO_FLOW);
+    return plan;
   }
 
-  /** Gives the flow {@code deferredIndex} only what all the others leave. */
-  public static EnergyPlan createWithDeferredFlow(
-      UsableEnergy initialEnergy, List<Flow> flows, int deferredIndex) {
-    return new EnergyPlan(initialEnergy, flows, deferredIndex, Long.MAX_VALUE);
-  }
-
-  private EnergyPlan(
-      UsableEnergy initialEnergy, List<Flow> flows, int deferredIndex, long maxStepCount) {
+  private EnergyPlan(List<Flow> flows, ShareTable table, long maxStepCount) {
+    this.flows = flows;
+    this.table = table;
     this.maxStepCount = maxStepCount;
-    table = new ShareTable(initialEnergy, flows);
     unreservedJoules = new long[flows.size()];
-    boolean reverses = false;
-    for (int index = 0; index < flows.size(); index++) {
+  }
+
+  public boolean isPrefixOf(List<Flow> otherFlows) {
+    return flows.size() <= otherFlows.size() && flows.equals(otherFlows.subList(0, flows.size()));
+  }
+
+  /**
+   * Returns what {@link #create} would, for flows of which this plan {@link #isPrefixOf is a
+   * prefix}.
+   */
+  public EnergyPlan extend(List<Flow> allFlows) {
+    return extendWithDeferredFlow(allFlows, NO_FLOW);
+  }
+
+  /** As {@link #extend}, but the new flow {@code deferredIndex} gets only what the others leave. */
+  public EnergyPlan extendWithDeferredFlow(List<Flow> allFlows, int deferredIndex) {
+    var plan = new EnergyPlan(allFlows, table.createContinuation(allFlows), maxStepCount);
+    System.arraycopy(unreservedJoules, 0, plan.unreservedJoules, 0, flows.size());
+    plan.hasExchange = hasExchange;
+    plan.divideFlows(deferredIndex);
+    return plan;
+  }
+
+  /** Returns whether no other division gives the deferred flow more. False means that it may. */
+  public boolean isOptimal() {
+    return isOptimal;
+  }
+
+  private void divideFlows(int deferredIndex) {
+    boolean reverses = reverses(flows.subList(0, table.getFlowCount()));
+    for (int index = table.getFlowCount(); index < flows.size(); index++) {
       Flow flow = flows.get(index);
       reverses |= flow.isBaseline() || flow.direction() != flows.getFirst().direction();
       table.addNextFlow(index == deferredIndex);
@@ -58,6 +85,7 @@ public final class EnergyPlan {
       }
     }
     if (deferredIndex != NO_FLOW) {
+      isOptimal = true;
       reduceShortage(deferredIndex, 0);
     }
   }
@@ -114,6 +142,7 @@ public final class EnergyPlan {
       long gainJoules = oldMissingJoules - table.getMissingJoules(targetIndex);
       if ((shortIndex != targetIndex && shortIndex != NO_FLOW) || gainJoules < 0) {
         table.restoreCheckpoint(checkpoint);
+        isOptimal = false;
       } else {
         hasExchange |= gainJoules > 0;
         if (shortIndex == targetIndex) {
@@ -133,6 +162,7 @@ public final class EnergyPlan {
           || pathCount == MAX_PATH_COUNT
           || table.getStepCount() >= maxStepCount
           || !paths.augmentFlow(index, table.getMissingJoules(index) - allowedJoules[index])) {
+        isOptimal &= !paths.hasMetFullRow() && pathCount < MAX_PATH_COUNT;
         return index;
       }
     }

@@ -34,15 +34,22 @@ final class ShareTable {
   /** The flows before this index have bounds. */
   private int replayedCount;
 
+  /** The arrays of the flows before this index belong to another table, until they must change. */
+  private int sharedCount;
+
   private int flowCount;
   private long stepCount;
 
   record Checkpoint(long[][] shares, long[] missingJoules) {}
 
   ShareTable(UsableEnergy initialEnergy, List<Flow> flows) {
+    this(initialEnergy, initialEnergy, flows);
+  }
+
+  private ShareTable(UsableEnergy initialEnergy, UsableEnergy presentEnergy, List<Flow> flows) {
     this.initialEnergy = initialEnergy;
     this.flows = flows;
-    energy = initialEnergy.createCopy();
+    energy = presentEnergy.createCopy();
     missingJoules = new long[flows.size()];
     shares = new long[flows.size()][];
     maxShares = new long[flows.size()][];
@@ -51,6 +58,53 @@ final class ShareTable {
     slackJoules = new long[UsableEnergy.STATE_COLUMN_COUNT][flows.size()][];
     movableRows = new long[2][flows.size()][];
     rowsWithSlack = new long[2][flows.size()][];
+  }
+
+  /**
+   * Returns a table for {@code newFlows}, which begin with this one's. This one must not change.
+   */
+  ShareTable createContinuation(List<Flow> newFlows) {
+    if (replayedCount < flowCount) {
+      replayRows();
+    }
+    var copy = new ShareTable(initialEnergy, energy, newFlows);
+    copy.flowCount = flowCount;
+    copy.replayedCount = flowCount;
+    copy.sharedCount = flowCount;
+    System.arraycopy(missingJoules, 0, copy.missingJoules, 0, flowCount);
+    System.arraycopy(limitJoules, 0, copy.limitJoules, 0, flowCount);
+    System.arraycopy(reservedJoules, 0, copy.reservedJoules, 0, flowCount);
+    List<long[][]> columns = listMutableColumns();
+    List<long[][]> copiedColumns = copy.listMutableColumns();
+    for (int i = 0; i < columns.size(); i++) {
+      System.arraycopy(columns.get(i), 0, copiedColumns.get(i), 0, flowCount);
+    }
+    return copy;
+  }
+
+  private List<long[][]> listMutableColumns() {
+    return List.of(
+        shares,
+        maxShares,
+        slackJoules[0],
+        slackJoules[1],
+        slackJoules[2],
+        movableRows[0],
+        movableRows[1],
+        rowsWithSlack[0],
+        rowsWithSlack[1]);
+  }
+
+  /** Call it before the shares of any flow from {@code firstIndex} on change. */
+  void copySharedFlows(int firstIndex) {
+    if (firstIndex < sharedCount) {
+      for (long[][] column : listMutableColumns()) {
+        for (int index = firstIndex; index < sharedCount; index++) {
+          column[index] = column[index].clone();
+        }
+      }
+      sharedCount = firstIndex;
+    }
   }
 
   int getFlowCount() {
@@ -108,14 +162,16 @@ final class ShareTable {
 
   Checkpoint createCheckpoint() {
     long[][] copies = new long[flowCount][];
-    Arrays.setAll(copies, index -> shares[index].clone());
+    Arrays.setAll(copies, index -> index < sharedCount ? shares[index] : shares[index].clone());
     return new Checkpoint(copies, Arrays.copyOf(missingJoules, flowCount));
   }
 
   void restoreCheckpoint(Checkpoint checkpoint) {
-    System.arraycopy(checkpoint.shares(), 0, shares, 0, flowCount);
+    for (int index = sharedCount; index < flowCount; index++) {
+      shares[index] = checkpoint.shares()[index].clone();
+    }
     System.arraycopy(checkpoint.missingJoules(), 0, missingJoules, 0, flowCount);
-    replayedCount = 0;
+    replayedCount = sharedCount;
     replayRows();
   }
 

@@ -107,11 +107,14 @@ public final class UsableEnergy {
   }
 
   public UsableEnergy createCopy() {
-    return new UsableEnergy(
-        limitWatts,
-        cumulativeWatts,
-        levelJoules,
-        new long[][] {joules[0].clone(), joules[1].clone()});
+    var copy =
+        new UsableEnergy(
+            limitWatts,
+            cumulativeWatts,
+            levelJoules,
+            new long[][] {joules[0].clone(), joules[1].clone()});
+    System.arraycopy(lostJoules, 0, copy.lostJoules, 0, lostJoules.length);
+    return copy;
   }
 
   public long sumLimitWatts(Direction direction, Flow.Rows rows) {

@@ -79,6 +79,9 @@ public final class QueryProcessor {
 
   private final PacedQueue generalQueries = new PacedQueue();
 
+  /** The pause after a query that visits every battery can be 160 ms. */
+  private final PacedQueue fleetQueries = new PacedQueue();
+
   /** A query that projects every region can take a second, so others do not wait for it. */
   private final PacedQueue projectionQueries = new PacedQueue();
 
@@ -148,11 +151,13 @@ public final class QueryProcessor {
       Consumer<DispatchReply> responder,
       Runnable discardHandler) {
     PacedQueue queue =
-        query instanceof DispatchRequest.ListWarnings
-                || (query instanceof DispatchRequest.GetFleet fleetQuery
-                    && fleetQuery.startMillis().isPresent())
-            ? projectionQueries
-            : generalQueries;
+        switch (query) {
+          case DispatchRequest.ListWarnings _ -> projectionQueries;
+          case DispatchRequest.GetFleet fleetQuery ->
+              fleetQuery.startMillis().isPresent() ? projectionQueries : fleetQueries;
+          case DispatchRequest.GetDeclarations _ -> fleetQueries;
+          default -> generalQueries;
+        };
     Runnable enqueuer =
         () ->
             queue.addWaiter(

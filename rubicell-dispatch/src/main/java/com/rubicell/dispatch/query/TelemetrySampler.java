@@ -18,7 +18,9 @@ import java.util.stream.IntStream;
 
 /** Takes one sample of all regions in each second of one leadership, for all api nodes. */
 final class TelemetrySampler {
-  /** How long a new leader waits for the readings of the batteries that the journal has available. */
+  /**
+   * How long a new leader waits for the readings of the batteries that the journal has available.
+   */
   private static final long MAX_FIRST_DELAY_MILLIS = 1_500;
 
   private static final long POLL_NANOS = 20_000_000;
@@ -35,7 +37,7 @@ final class TelemetrySampler {
     this.state = state;
     this.delivery = delivery;
     long deadlineMillis = log.getTimeMillis() + MAX_FIRST_DELAY_MILLIS;
- log.schedule(POLL_NANOS, () -> awaitFirstReports(deadlineMillis));
+    log.schedule(POLL_NANOS, () -> awaitFirstReports(deadlineMillis));
   }
 
   void addWaiter(long lastSecond, Consumer<DispatchReply> responder) {

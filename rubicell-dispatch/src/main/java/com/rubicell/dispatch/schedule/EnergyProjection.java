@@ -41,6 +41,13 @@ public final class EnergyProjection {
   /** About 10 ms, for a re-split's plan on the node thread. 48 blocks need less than half. */
   private static final long MAX_RESPLIT_STEP_COUNT = 1_500_000;
 
+  /**
+   * Later plans often fail on a longer schedule that is sold to the last joule, so it keeps a
+   * margin.
+   */
+  private static final int MAX_EXACT_FLOW_COUNT = 8;
+
+  private static final int MARGIN_DIVISOR = 500;
   private static final int PROBE_STEP_DIVISOR = 25;
   private static final int BISECTION_COUNT = 6;
 
@@ -61,6 +68,10 @@ public final class EnergyProjection {
   private final int stayingEnd;
   private final int arrivingEnd;
   private @Nullable Outcome scheduledOutcome;
+
+  /** The flows before the last candidate, which the plans of a search, and of later ones, share. */
+  private @Nullable EnergyPlan prefixPlan;
+
   private long stepCount;
 
   /**
@@ -211,35 +222,49 @@ public final class EnergyProjection {
     if (!EnergyPlan.reverses(flows)) {
       return searchWatts(increaseSource, limitWatts, fullPowerMillis);
     }
-    if (summarizePlan(EnergyPlan.createBounded(presentEnergy, flows, 0), flows, levels)
-            .sumMissingJoules()
-        == 0) {
-      return limitWatts;
+    // Planning the candidate after all other levels finds its greatest power in one plan.
+    int flowIndex = findCandidate(flows);
+    EnergyPlan plan = planPrefix(flows).extendWithDeferredFlow(flows, flowIndex);
+    long missingJoules = plan.getMissingJoules(flowIndex);
+    Outcome increase =
+        summarizePlan(plan, flows, levels).computeIncrease(mapScheduledOutcome(levels));
+    if (increase.sumMissingJoules() > missingJoules) {
+      // The others need the candidate, because it displaces what they depend on.
+      return searchWatts(increaseSource, limitWatts, fullPowerMillis);
     }
     long estimateWatts =
-        Math.max(0, limitWatts - estimateShortageWatts(levels, flows, fullPowerMillis));
+        Math.max(0, limitWatts - Proportions.scaleUp(missingJoules, 1000, fullPowerMillis));
+    if (missingJoules > 0 && flows.size() > MAX_EXACT_FLOW_COUNT) {
+      estimateWatts -= estimateWatts / MARGIN_DIVISOR;
+    }
     // Neither order of planning always finds the most, because an import needs room for its losses.
     long probeWatts = estimateWatts + estimateWatts / PROBE_STEP_DIVISOR + 1;
-    if (probeWatts < limitWatts && increaseSource.apply(probeWatts).sumMissingJoules() == 0) {
+    if (!plan.isOptimal()
+        && probeWatts < limitWatts
+        && increaseSource.apply(probeWatts).sumMissingJoules() == 0) {
       return Math.max(probeWatts, searchWatts(increaseSource, limitWatts, fullPowerMillis));
     }
     return searchWatts(increaseSource, estimateWatts, fullPowerMillis);
   }
 
-  /**
-   * Plans the candidate after all other levels, which finds its greatest power in one plan. Returns
-   * 0 if the others need the candidate, because it displaces what they depend on.
-   */
-  private long estimateShortageWatts(List<Level> levels, List<Flow> flows, int fullPowerMillis) {
-    int flowIndex = flows.stream().map(Flow::kind).toList().indexOf(Flow.Kind.CANDIDATE_LEVEL);
-    var plan = EnergyPlan.createWithDeferredFlow(presentEnergy, flows, flowIndex);
-    Outcome increase =
-        summarizePlan(plan, flows, levels).computeIncrease(mapScheduledOutcome(levels));
-    long missingJoules = plan.getMissingJoules(flowIndex);
-    if (missingJoules == 0 || increase.sumMissingJoules() > missingJoules) {
-      return 0;
+  private static int findCandidate(List<Flow> flows) {
+    for (int index = 0; index < flows.size(); index++) {
+      if (flows.get(index).kind() == Flow.Kind.CANDIDATE_LEVEL) {
+        return index;
+      }
     }
-    return Proportions.scaleUp(missingJoules, 1000, fullPowerMillis);
+    return 0;
+  }
+
+  /** The flow before the candidate is left out, because a later start would lengthen a baseline. */
+  private EnergyPlan planPrefix(List<Flow> flows) {
+    List<Flow> prefix = flows.subList(0, Math.max(0, findCandidate(flows) - 1));
+    prefixPlan =
+        prefixPlan != null && prefixPlan.isPrefixOf(prefix)
+            ? prefixPlan.extend(prefix)
+            : EnergyPlan.create(presentEnergy, prefix);
+    stepCount += prefixPlan.getStepCount();
+    return prefixPlan;
   }
 
   private List<Level> insertCandidate(
@@ -250,7 +275,8 @@ public final class EnergyProjection {
   }
 
   private Outcome computeIncrease(List<Level> levels) {
-    Outcome outcome = computeOutcome(levels);
+    List<Flow> flows = listFlows(levels);
+    Outcome outcome = summarizePlan(planPrefix(flows).extend(flows), flows, levels);
     return outcome.sumMissingJoules() == 0
         ? outcome
         : outcome.computeIncrease(mapScheduledOutcome(levels));

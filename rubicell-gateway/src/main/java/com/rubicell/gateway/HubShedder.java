@@ -28,10 +28,8 @@ final class HubShedder {
   /** A suspended hub's client waits longer than this. */
   private static final int GRACE_MILLIS = 3000;
 
-  private static final int BUSY_DISCONNECTION_MILLIS = 400;
-
-  /** Until suspended batteries are offline, their setpoints still lower the measured capacity. */
-  private static final int MIN_STEP_INTERVAL_MILLIS = 8000;
+  /** Until disconnected batteries are offline, the work for them lowers the measured capacity. */
+  private static final int MIN_STEP_INTERVAL_MILLIS = 5000;
 
   /**
    * After hubs were disconnected, each idle second admits this share of the former connections. A
@@ -47,8 +45,8 @@ final class HubShedder {
 
   private final SequencedSet<Connection> active;
   private final AtomicInteger admissibleCount = new AtomicInteger(Integer.MAX_VALUE);
-  private long suspensionMillis = -MIN_STEP_INTERVAL_MILLIS;
-  private long disconnectionMillis;
+  private long suspensionMillis;
+  private long disconnectionMillis = -MIN_STEP_INTERVAL_MILLIS;
   private long pacingEndMillis;
   private int formerConnectionCount;
   private double admissionCredit;
@@ -77,7 +75,7 @@ final class HubShedder {
 
   /** Keeps one connection, because only a read updates the lag. */
   void suspendExcess(double batteryCapacity, long nowMillis) {
-    if (nowMillis - suspensionMillis < MIN_STEP_INTERVAL_MILLIS) {
+    if (!suspended.isEmpty() || nowMillis - disconnectionMillis < MIN_STEP_INTERVAL_MILLIS) {
       return;
     }
     List<Connection> hubs = new ArrayList<>(active);
@@ -115,15 +113,13 @@ final class HubShedder {
   }
 
   /**
-   * Disconnects at most one suspended hub, and rarely while input waits: the end of all their
-   * sessions would stall the loop for so long that the other hubs left too.
+   * Disconnects at most one suspended hub. The end of all their sessions at once would stall the
+   * loop for so long that the other hubs left too.
    *
    * @param idleMillis the length of this tick if the loop had spare time, and otherwise 0
    */
   void handleTick(long idleMillis, boolean isSaturated, long nowMillis) {
-    if (!suspended.isEmpty()
-        && nowMillis - suspensionMillis >= GRACE_MILLIS
-        && (!isSaturated || nowMillis - disconnectionMillis >= BUSY_DISCONNECTION_MILLIS)) {
+    if (!suspended.isEmpty() && nowMillis - suspensionMillis >= GRACE_MILLIS) {
       disconnectionMillis = nowMillis;
       pacingEndMillis = nowMillis + PACING_MILLIS;
       suspended.removeFirst().disconnectForOverload();

@@ -145,10 +145,7 @@ final class OverloadController {
     checkHubs(lagMillis < BUSY_LAG_MILLIS);
     suspendedCount = suspended.size() + hubs.getSuspendedCount();
     isSaturated = saturatedMillis >= INTERVAL_MILLIS || suspendedCount > 0;
-    hubs.handleTick(
-        lagMillis < BUSY_LAG_MILLIS ? elapsedMillis : 0,
-        saturatedMillis >= INTERVAL_MILLIS,
-        nowMillis);
+    hubs.handleTick(lagMillis < BUSY_LAG_MILLIS ? elapsedMillis : 0, isSaturated, nowMillis);
   }
 
   private void checkHubs(boolean hasSpareTime) {

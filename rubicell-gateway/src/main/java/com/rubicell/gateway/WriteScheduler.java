@@ -78,12 +78,17 @@ final class WriteScheduler implements BatterySink {
 
   @Override
   public boolean sendContinuation(BatterySession session, Continuation continuation) {
-    DeviceConnection connection = devices.getDeviceByHandle(session.getHandle()).findSubscriber();
+    Device device = devices.getDeviceByHandle(session.getHandle());
+    DeviceConnection connection = device.findSubscriber();
     if (connection != null) {
       connection
           .prepareConfirmedCommand()
           .writeContinuation(DeviceRegistry.getSlot(session.getHandle()), continuation);
-      addToSlice(connection);
+      if (device.isHub) {
+        deferFlush(device, HUB_CONTINUATION_DELAY_MILLIS);
+      } else {
+        addToSlice(connection);
+      }
     }
     return slice.size() < SLICE_CONNECTION_COUNT;
   }

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import java.time.Duration;
@@ -40,6 +42,36 @@ class GatewayOutputTest {
     }
     assertEquals(
         previousCount + hubCount, hubs.stream().mapToInt(JsonClient::getGatewayWriteCount).sum());
+  }
+
+  @Test
+  void sendsTheContinuationsOfABurstToAHubInOneWrite() {
+    JsonClient hub = JsonClient.connectSubscriber(fixture, "hub:h2");
+    hub.sendAttachments("b4");
+    hub.awaitEvent("attached");
+    hub.sendReport(
+        """
+        {'type':'extended_status','boot_id':7,'uptime_ms':1000,'soc_wh':6000,
+         'max_charge_w':5000,'max_discharge_w':5000,'features':%d}
+        """
+            .formatted(StatusExtension.CONTINUATION_FEATURE));
+    fixture.simulation.runFor(Duration.ofMillis(500));
+    fixture.dispatchPower(1000);
+    JsonNode setpoint = hub.awaitEvent("setpoint");
+    hub.sendReport(
+        "{'type':'confirmation','boot_id':7,'setpoint_index':%s,'deadline_ms':%s,'result':'applied'}"
+            .formatted(setpoint.get("setpoint_index"), setpoint.get("apply_by_ms")));
+    fixture.simulation.runFor(Duration.ofMillis(100));
+    int previousCount = hub.getGatewayWriteCount();
+
+    for (int count = 0; count < 3; count++) {
+      fixture.dispatchPower(1000);
+      fixture.simulation.runFor(Duration.ofMillis(3));
+    }
+    fixture.simulation.runFor(Duration.ofMillis(40));
+
+    assertEquals(previousCount + 1, hub.getGatewayWriteCount());
+    IntStream.range(0, 3).forEach(_ -> hub.awaitEvent("continuation"));
   }
 
   @Test

@@ -74,7 +74,20 @@ final class SimulatedGateway implements BatterySink {
 
   @Override
   public boolean sendContinuation(BatterySession session, Continuation continuation) {
-    addToSlice(session).writeContinuation(getSlot(session), continuation);
+    SimulatedHub hub = getHub(session);
+    if (hub.sessions.length == 1) {
+      addToSlice(session);
+    } else if (!hub.hasDeferredWrite) {
+      hub.hasDeferredWrite = true;
+      environment.schedule(
+          HUB_CONTINUATION_DELAY_MILLIS * 1_000_000L,
+          () -> {
+            if (hub.hasDeferredWrite) {
+              writeDeferred(hub);
+            }
+          });
+    }
+    hub.writeContinuation(getSlot(session), continuation);
     return slice.size() < SLICE_CONNECTION_COUNT;
   }
 
@@ -138,8 +151,8 @@ final class SimulatedGateway implements BatterySink {
     input.addLast(new Packet(simulation.getElapsedNanos(), recordCount, handler));
   }
 
-  /** Writes PUBACKs, and the renewals that have waited for them. */
-  void sendAcknowledgements(SimulatedHub hub) {
+  /** Writes PUBACKs, renewals and continuations that have waited. */
+  void writeDeferred(SimulatedHub hub) {
     busyNanos += packetNanos;
     writeCount++;
     hub.flushCommands(0);

@@ -31,6 +31,7 @@ final class SimulatedHub {
 
   final BatterySession[] sessions;
   boolean isInSlice;
+  boolean hasDeferredWrite;
 
   private final Simulation simulation;
   private final SimulatedGateway gateway;
@@ -114,6 +115,7 @@ final class SimulatedHub {
   /** The packet is copied in another task, so that the gateway's figures leave that out. */
   void flushCommands(long delayNanos) {
     writeNanos = simulation.getElapsedNanos();
+    hasDeferredWrite = false;
     if (unflushedCount == 0) {
       simulation.schedule(delayNanos, this::transmitCommands);
     }
@@ -232,7 +234,7 @@ final class SimulatedHub {
           if (sessions.length > 1
               || simulation.getElapsedNanos() - writeNanos
                   > ACKNOWLEDGEMENT_INTERVAL_NANOS - SECOND_NANOS / 10) {
-            gateway.sendAcknowledgements(this);
+            gateway.writeDeferred(this);
           }
           for (int slot = 0; slot < sessions.length; slot++) {
             if (slot % SessionPrefetcher.BATCH_SESSION_COUNT == 0) {

@@ -9,6 +9,12 @@ public interface BatterySink {
   int NO_WRITE_GROUP = -1;
 
   /**
+   * A hub's continuations wait about this long for other commands. A late packet delays all behind
+   * it, so a write for each instruction of a burst doubles the share of setpoints that expire.
+   */
+  int HUB_CONTINUATION_DELAY_MILLIS = 30;
+
+  /**
    * Queues a setpoint for the next {@link #flush}.
    *
    * @param setpoint valid only during this call
@@ -17,8 +23,8 @@ public interface BatterySink {
   boolean sendSetpoint(BatterySession session, SetpointView setpoint);
 
   /**
-   * Queues a continuation for the next {@link #flush}. Only a battery whose status declares that
-   * feature gets one.
+   * Queues a continuation for the next {@link #flush}, or a later write to a hub. Only a battery
+   * whose status declares that feature gets one.
    *
    * @return false if it filled the slice
    */

@@ -53,7 +53,8 @@ final class SetpointSender {
     long journalTimeMillis = clock.getJournalTimeMillis(nowMillis);
     limiter.recordStatus(nowMillis);
     // Without readings, the only evidence is that a refusal would have preceded this status.
-    if (state.hasContinuationBefore(nowMillis - clock.getInputLagMillis() - windowMillis)
+    long answerMillis = windowMillis + 2L * BatterySink.HUB_CONTINUATION_DELAY_MILLIS;
+    if (state.hasContinuationBefore(nowMillis - clock.getInputLagMillis() - answerMillis)
         && !session.hasRecentReading(nowMillis)) {
       state.recordContinuationsHonoured();
     }

@@ -27,7 +27,7 @@ The plan was an intermediate, but every existing authority has a path length lim
 | The online key | A second trust anchor that only the MQTT and EST ports load. `Identity.fromCertificate` refuses other roles on these two. | A true intermediate: the root must be issued again, and every port would then trust the key unless a check stopped it |
 | A renewal that races with a revocation | The successor keeps its predecessor's time of issue, so the identity's revocation always covers it | The current time, with which a holder that renews in a loop escapes |
 | The port | Its own. The released layout has two free ports, hence two nodes. | The operator's, where a fleet's handshakes would delay instructions; the console's, where browsers would ask for a certificate |
-| The record | One file for each device on the api node. Losing it causes a false alarm. | A journal entry, which adds a stored format and enlarges every snapshot |
+| The record | Each device's latest, in 4,096 files on the api node. Losing them causes a false alarm. | A journal entry, which adds a stored format and enlarges every snapshot. One file for each device, the first design, takes 8 GB in blocks of 4 KB at 2,000,000. |
 
 ## Installation (fault E9)
 

@@ -10,9 +10,15 @@ import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Revocations;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RenewalServerTest {
   private final CertificateAuthority authority = CertificateAuthority.createForRenewal();
@@ -37,6 +43,35 @@ class RenewalServerTest {
         403, assertThrows(ApiException.class, () -> renewCertificate(installed)).getStatus());
     assertFalse(isRefused(installed));
     assertTrue(isRefused(successorOfRevoked));
+  }
+
+  /** The names {@code Aa} and {@code BB} have one hash code, and so share a file. */
+  @Test
+  void recordsEachDevicesLatestRenewalBesideThoseOfEarlierReleases(@TempDir Path directory)
+      throws IOException {
+    String times = ",1970-01-01T00:00:00Z,1970-01-01T00:00:00Z";
+    for (String identity : List.of("battery:Aa", "battery:old")) {
+      Files.writeString(directory.resolve(identity + ".csv"), identity + ",9" + times + "\n");
+    }
+    var records = new RenewalRecords(directory);
+    int serialNumber = 0;
+    for (String identity : List.of("battery:Aa", "battery:BB", "battery:Aa")) {
+      records.addCertificate(
+          new CertificateSummary(
+              Identity.parse(identity),
+              BigInteger.valueOf(++serialNumber),
+              0,
+              0,
+              List.of(),
+              "next"));
+    }
+
+    assertEquals(
+        List.of(
+            "battery:Aa,3" + times + ",next",
+            "battery:BB,2" + times + ",next",
+            "battery:old,9" + times + ",devices"),
+        new String(records.readCsv(), StandardCharsets.UTF_8).lines().skip(1).sorted().toList());
   }
 
   private CertificateSummary renewCertificate(CertificateSummary previous) {

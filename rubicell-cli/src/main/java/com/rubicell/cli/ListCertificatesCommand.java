@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -71,7 +70,7 @@ final class ListCertificatesCommand implements Callable<Integer> {
     long nowSecond = Instant.now().getEpochSecond();
     long windowSeconds =
         expiringDays == null ? Long.MAX_VALUE : Duration.ofDays(expiringDays).toSeconds();
-    var certificateBySerialNumber = new TreeMap<BigInteger, CertificateSummary>();
+    var certificateBySerialNumber = new HashMap<BigInteger, CertificateSummary>();
     (listsAll
             ? Stream.concat(issuedCertificates.stream(), renewals.stream())
             : newestByIdentity.values().stream())
@@ -84,7 +83,8 @@ final class ListCertificatesCommand implements Callable<Integer> {
                 certificate -> Math.abs(certificate.expirySecond() - nowSecond) <= windowSeconds)
             .sorted(
                 Comparator.comparingLong(CertificateSummary::expirySecond)
-                    .thenComparing(certificate -> certificate.identity().name()))
+                    .thenComparing(certificate -> certificate.identity().name())
+                    .thenComparing(CertificateSummary::serialNumber))
             .toList();
     spec.commandLine().getOut().append(CertificateInventory.formatCsv(selected)).flush();
     return expiringDays == null || selected.isEmpty() ? 0 : 1;

@@ -21,6 +21,9 @@ final class DateParser {
       Pattern.compile("\\d\\d?[-/.](1[3-9]|[23]\\d)[-/.]\\d{4}.*");
   private static final Pattern YEAR_LAST = Pattern.compile("(\\d\\d?) (\\d\\d?) (\\d{4})");
 
+  /** The usual form, which needs none of the slower steps. */
+  private static final Pattern ISO_DATE = Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)");
+
   /** Unambiguous, because a year in the last four digits would give the month 19 or 20. */
   private static final Pattern BASIC_DATE = Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)$");
 
@@ -37,6 +40,13 @@ final class DateParser {
 
   /** Parses a date; {@code columnSearch} tests whether any value of its column matches. */
   static LocalDate parseDate(String text, Predicate<Pattern> columnSearch) {
+    Matcher isoDate = ISO_DATE.matcher(text);
+    if (isoDate.matches()) {
+      return LocalDate.of(
+          Integer.parseInt(isoDate.group(1)),
+          Integer.parseInt(isoDate.group(2)),
+          Integer.parseInt(isoDate.group(3)));
+    }
     String fields = BASIC_DATE.matcher(text).replaceFirst("$1-$2-$3").replaceAll("[-/.]", " ");
     Matcher matcher = YEAR_LAST.matcher(fields);
     if (text.contains("+")) {

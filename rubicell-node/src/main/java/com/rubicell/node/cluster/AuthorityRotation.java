@@ -9,7 +9,6 @@ import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
-import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
 import com.rubicell.security.RotationStep;
 import com.rubicell.security.TrustedAuthorities;
@@ -20,9 +19,11 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -104,30 +105,58 @@ public record AuthorityRotation(ClusterDirectory cluster) {
     return obstacles;
   }
 
-  /** Returns the clients and devices whose valid certificates are all from outgoing authorities. */
   private List<String> listRemainingClients(TrustedAuthorities trusted) throws IOException {
     var inventory = new CertificateInventory(cluster);
-    var certificates = new ArrayList<>(inventory.listCertificates());
+    var renewals = new ArrayList<CertificateSummary>();
     if (cluster.isRenewalEnabled()) {
       for (NodeId node : cluster.getTopology().getRenewalNodes()) {
-        certificates.addAll(inventory.fetchRenewals(node));
+        renewals.addAll(inventory.fetchRenewals(node));
       }
     }
     RevocationList revocations = inventory.fetchRevocations();
     long nowSecond = Instant.now().getEpochSecond();
-    var remaining = new HashSet<Identity>();
-    var moved = new HashSet<Identity>();
-    for (CertificateSummary certificate : certificates) {
-      if (certificate.identity().role() != AccessRole.NODE
-          && certificate.expirySecond() > nowSecond
-          && trusted.names().contains(certificate.issuerName())
-          && !certificate.isRevoked(revocations)) {
-        (trusted.outgoingNames().contains(certificate.issuerName()) ? remaining : moved)
-            .add(certificate.identity());
-      }
-    }
-    remaining.removeAll(moved);
-    return remaining.stream().map(Identity::toString).sorted().toList();
+    return selectRemainingClients(
+        inventory.listCertificates(),
+        renewals,
+        trusted,
+        certificate ->
+            certificate.expirySecond() > nowSecond && !certificate.isRevoked(revocations));
+  }
+
+  /**
+   * Returns the clients and devices whose newest valid certificate is from an outgoing authority. A
+   * renewal has the time of issue of the certificate that it replaces, and may expire earlier.
+   */
+  static List<String> selectRemainingClients(
+      List<CertificateSummary> issued,
+      List<CertificateSummary> renewals,
+      TrustedAuthorities trusted,
+      Predicate<CertificateSummary> isValid) {
+    Set<String> renewalIssuers =
+        renewals.stream().map(CertificateSummary::issuerName).collect(Collectors.toSet());
+    Predicate<CertificateSummary> isOutgoing =
+        certificate -> trusted.outgoingNames().contains(certificate.issuerName());
+    Comparator<CertificateSummary> order =
+        Comparator.comparingLong(CertificateSummary::issueSecond)
+            .thenComparing(certificate -> renewalIssuers.contains(certificate.issuerName()))
+            .thenComparing(isOutgoing.negate()::test);
+    return Stream.concat(issued.stream(), renewals.stream())
+        .filter(
+            certificate ->
+                certificate.identity().role() != AccessRole.NODE
+                    && trusted.names().contains(certificate.issuerName())
+                    && isValid.test(certificate))
+        .collect(
+            Collectors.toMap(
+                CertificateSummary::identity,
+                certificate -> certificate,
+                BinaryOperator.maxBy(order)))
+        .values()
+        .stream()
+        .filter(isOutgoing)
+        .map(certificate -> certificate.identity().toString())
+        .sorted()
+        .toList();
   }
 
   /** The renewal authority comes first, so a crash never leaves only the other in rotation. */

@@ -90,7 +90,47 @@ Once the limit ended, 97% were back after 18 s, on four busy CPUs that the whole
 **The roofline at one half is about 40%.** Setpoints do not fall with the connections, because the remaining batteries take over the power, and a gateway's ticks are fixed. Those are about
 a quarter of the node thread's time, so half of that time leaves a third for connections. Longer passes gain the rest. Where a quota covers the whole of a new process, the compiler takes up to half of it.
 
-**Hubs miss the target.** A late read of a hub takes seconds of its input, so the rate of reads understates the capacity. Detaching 70,000 batteries then stalls the loop for seconds more.
+**Hubs missed the target,** until [they got their own rule](#large-hubs). A late read of a hub takes seconds of its input, so the rate of reads understates the capacity. Detaching 70,000 batteries then stalls the loop for seconds more.
+
+## Large hubs
+
+One gateway on one CPU served 162 hubs of 1,000 batteries under 1,000 instructions a minute. The whole process, compiler and collector included, got half of its measured CPU time for 40 s. The machine
+was shared, and each row is one run. Cells are the share of the fleet's readings that were committed. `HubShedder` judges by the rate of statuses in every row.
+
+| What happens to the excess hubs | Worst 10 s | Last 10 s |
+|---|---|---|
+| Disconnected at once, after 3 s of overload | 9% | 39% |
+| **Suspended after 1 s, and 3 s later disconnected, one in each tick** (chosen) | 10% | 50% |
+| The same, but only one in 400 ms while input waits | 7% | 7% |
+
+The audited first row had no violation, so no accepted instruction was unsent, and refused 269 of 1,370 for capacity. In the first two, all hubs were back within 10 s of the CPU.
+
+**The trough is the cost of ending sessions.** In a profile of it, that took 30% of the node thread, half of it in one stream of setpoint indexes, which is now a loop. Fan-outs and scans for
+batteries that were already silent took 25%, and input got 26%. Disconnecting 90 hubs in one task stalled the loop for 4 s, so the kept hubs timed out too. **Wrong guess:** that the closes
+could then wait for spare time, as with single batteries. The work for suspended batteries never leaves any.
+
+Readmission had no limit, so all hubs returned within a second and overloaded the gateway again. For 20 s after a disconnection, an idle second now admits a quarter of the former connections.
+
+## The order of handshakes
+
+**Newest first was wrong while the queue never empties.** A fleet that connects at a gateway's pace left its first handshakes waiting until their clients moved: 6,104 of 72,000 in one run. Each later returned to
+its preferred gateway, which cost up to 7 µs for a battery-second in a workload without faults. Handshakes now start in order, and one that has waited for 5 s yields to all newer ones. The benchmark also
+keeps 96 first connections in progress for each thread, instead of 512, which had queued 7 s of handshakes. The two changes were not measured separately.
+
+## What a handshake costs
+
+These are shares of the handshake threads in a profile of 14,400 first connections, at 1.0 ms each.
+
+| Part | Share | Option | Verdict |
+|---|---|---|---|
+| X25519; ML-KEM | 10%; 15% | Prefer X25519 alone in a storm | Rejected: whoever causes a storm would downgrade every session |
+| Two signature checks and one signature | 25% | [Resumption](site-loss.md#tls-resumption) | Still needs a shared ticket key and its revocation |
+| The JDK's parsing and path validation | 17% | A trust manager for one level of authorities | Not built: it would save about 10% with our own code in the trust decision |
+| Netty's channel and engine, BoringSSL's messages, and the kernel | 33% | Handshakes without Netty's pipeline | Not built. It is the largest remaining part |
+
+With 2,000,000 connections, G1 and the client's [new retries](bugs/hubs-disconnected-in-a-short-overload.md), a gateway in the storm spent 0.44 cores on its node thread, 0.25 on handshakes, 0.04 on C2 and 0.03 on
+the collector. Half of the hosts had 99% of their connections back after 13 s instead of 36, and nine tenths after 32 s instead of 72. The node thread had become cheaper too. The 21 fastest took 8 s. That is the floor for this handshake:
+the first clients leave after 1 s, and 5,950 handshakes of 0.7 ms take 7 s on the 0.6 cores that are left. **What stands in the way is spare CPU:** the slowest hosts had 3 to 5 of their 8 cores stolen, or node threads above 0.6 cores.
 
 ## The message path
 

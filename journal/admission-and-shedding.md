@@ -95,7 +95,7 @@ a quarter of the node thread's time, so half of that time leaves a third for con
 ## Large hubs
 
 One gateway on one CPU served 162 hubs of 1,000 batteries under 1,000 instructions a minute. The whole process, compiler and collector included, got half of its measured CPU time for 40 s. The machine
-was shared, and each row is one run. Cells are the share of the fleet's readings that were committed. `HubShedder` judges by the rate of statuses in every row.
+was shared, and each row is one run. Cells are committed readings, backlog included, as a share of what the fleet creates. `HubShedder` judges by the rate of statuses in every row.
 
 | What happens to the excess hubs | Worst 10 s | Last 10 s |
 |---|---|---|

@@ -60,3 +60,39 @@ Allocation is unchanged at 111 bytes for a battery-second, which includes the co
 
 The package grew from 4,659 to about 5,480 lines, 270 of them for homes. Nearly every timing constant guards [a tested case](delivery-mechanisms.md). Those of a session now
 follow from the status interval, and the longest hold from the window. The others describe networks and commits, which do not scale with the window or the lease.
+
+## Layout, with 330 regions
+
+`DeliveryBenchmark` ran 180,000 batteries behind hubs, in 330 regions at 6,000 instructions a minute, with G1 and compact headers as a gateway now has. The variants ran side by side on a busy machine, three times.
+
+| Version | CPU ns for a battery-second |
+|---|---|
+| Before | 1,158, 1,365, 1,641 |
+| The layout below, and reading 64 sessions ahead | 865, 1,020, 1,060 |
+| **Also, a hub's continuations wait 30 ms** | 794, 997, 1,021 |
+| The same without reading ahead | 844, 1,064, 1,085 |
+
+The layout has four parts, which were not measured separately:
+
+- **Only a session refers to its monitors.** The collector copies depth first, and had placed them by region, because a column reached them first. Their first access was a tenth of the profile.
+- **One byte of flags for a row** replaces six bitmaps of each region. A hub's batteries span all regions, so each bitmap cost two misses for three batteries.
+- **A setpoint stores no reference.** Under G1, each one into an old session costs about 3.5 µs on other threads, which this benchmark does not count.
+- **An idle battery's status** no longer looks at the region's batch, and the search for late statuses skips a region until its earliest deadline.
+
+**Not done: one object, or columns, for a session.** Its parts now lie together, and the profile has no entry above 7%. About 640 bytes at 5 GB/s would take 130 ns, so delivery is still six times its roofline,
+and 1.6 to 2 cores for 2,000,000 batteries. Halving the session needs 32-bit times and indexes throughout, with comparisons that survive their overflow.
+
+**Not done: skipping regions in a tick.** At 2,000,000 connections the whole tick was 3% of a gateway, mostly for results and rosters that had changed. At this rate of instructions, most regions have such work.
+
+### Writes
+
+| Writes for a battery-second, with a connection each | `stress` | Poisson | `emergency` |
+|---|---|---|---|
+| Setpoints | 0.12 | 0.24 | 0.05 |
+| All, before → after | 0.471 → 0.466 | 0.583 → 0.578 | 0.938 → 0.921 |
+
+PUBACKs alone need 0.33, and a command's write carries those that wait. Routine probes now use such a write, which is the small gain. The rest is continuations. P2 would let them wait for the next PUBACKs, but
+a battery's readings name the older instruction until then, and `delivery_ms` would grow by up to 3 s.
+
+**Behind hubs,** each instruction of a burst made a write of continuations. A late packet delays all behind it, so 7.3% of the setpoints expired. With a wait of 30 ms, 4.5% do, a hub gets 4 writes a second
+instead of 10, and delivery's p99 went from 308 to 298 ms. Waits of 20, 40 and 80 ms gave 279, 291 and 266, so one seed cannot rank them.

@@ -133,3 +133,16 @@ The best case was measured: a cache with method profiles, recorded by a real gat
 **Not kept.** JDK 25 stores profiles and no code, so it moves compilation earlier without reducing it. A cache fits one JDK build, class path and collector family, so each host
 would have to train its own under load. A JDK that caches compiled code would change this verdict. Several gateways in one process would compile once, but would share pauses and
 failures, and were not built: with less inlining, a gateway compiles for about 8 CPU-s in its life.
+
+### A returning site
+
+In `evening` with 2,000,000 connections, the 112 warm gateways took 35 cores before and after a site's return. Its 56 new processes took the rest, each on its own otherwise idle core:
+
+| Seconds after the start | Compilers | Handshakes | Node threads | Start-up | All |
+|---|---|---|---|---|---|
+| 0 to 10 | 27 | 11 | 15 | 8 | 64 |
+| 10 to 20 | 13 | 10 | 11 | 0 | 34 |
+| 40 to 50 | 2 | 9 | 10 | 0 | 23 |
+
+Compiling is about 10 CPU-s for each process, once. A handshake takes 1.7 ms here against 0.7 in a storm, probably because each runs alone, on cold caches and before C2 has compiled it. Starting them in batches
+might save a few cores, and was not tried.

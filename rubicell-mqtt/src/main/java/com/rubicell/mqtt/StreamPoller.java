@@ -88,6 +88,10 @@ final class StreamPoller implements EpollIoHandle {
   private int eventCount;
   private int nextEventIndex;
   private int eventReadCount;
+
+  /** Whether a read of this batch has filled its buffer, as a large hub's does. */
+  private boolean hasUnreadInput;
+
   private long visitCount;
   private int writeCount;
   private long nextYieldNanos = lastPollNanos;
@@ -225,6 +229,7 @@ final class StreamPoller implements EpollIoHandle {
       batchStartNanos = System.nanoTime();
       eventCount = readEvents();
       nextEventIndex = 0;
+      hasUnreadInput = false;
     }
     int handledCount = handleEvents();
 
@@ -245,7 +250,8 @@ final class StreamPoller implements EpollIoHandle {
       // With NONE Netty would remove the set, and adding it again visits each of its sockets.
       registration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
     }
-    boolean hasInput = eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
+    boolean hasInput =
+        hasUnreadInput || eventCount == MAX_BATCH_EVENT_COUNT || handledCount < eventCount;
     if (isPolling) {
       yieldIfBusy(hasInput, nowNanos);
       schedulePoll(hasInput ? 0 : getPollIntervalNanos());
@@ -283,6 +289,7 @@ final class StreamPoller implements EpollIoHandle {
         EpollStream stream = findStream(nextEventIndex);
         boolean hasMoreInput =
             stream != null && input.readStream(stream, events.getInt(nextEventIndex * EVENT_BYTES));
+        hasUnreadInput |= hasMoreInput;
         if (!hasMoreInput || !isDraining || ++eventReadCount == MAX_EVENT_READ_COUNT) {
           nextEventIndex++;
           eventReadCount = 0;

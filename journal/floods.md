@@ -27,8 +27,8 @@ There were three causes.
 | Pause for twice the elapsed time of each decision | Built. On a starved host an ordinary backlog became a flood, got a third of the thread, and never drained |
 | **Pause by counts, and let others pass** | Chosen |
 
-A backlog is a flood by its size in setpoints, so there is no timer. The bound is twice the fleet, so one cease for each region is never a flood. It stays a flood until it has drained, since a
-client that resends each answer would otherwise hover at the bound. It becomes one only when one of its requests is decided, so an operator who sends a fleet-wide cease three times during an election still stops the fleet.
+A backlog is a flood by its size in setpoints, so there is no timer. The bound is twice the fleet, so one cease for each region is never a flood. It stays a flood for a second after its backlog has
+shrunk, since a client that resends each answer would otherwise stay just below the bound. It becomes one only when one of its requests is decided, so an operator who sends a fleet-wide cease three times during an election still stops the fleet.
 
 The same bound applies to the setpoints that are decided but not applied. Without it, a slow link to the followers would move the backlog into the journal, where nothing can pass.
 

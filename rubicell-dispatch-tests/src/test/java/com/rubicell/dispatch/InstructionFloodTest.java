@@ -118,6 +118,23 @@ class InstructionFloodTest {
     assertTrue(elapsedMillis >= 225 && elapsedMillis <= 275, "elapsedMillis=" + elapsedMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, true", "2500, false"})
+  void floodOutlastsItsBacklogBriefly(int gapMillis, boolean isPaced) {
+    var flood = submitFlood(1_000);
+    releaseFlood();
+    awaitIndex(flood.getLast());
+    cluster.runForMillis(gapMillis);
+    long startMillis = fixture.getNowMillis();
+
+    IntStream.range(0, 400)
+        .mapToObj(i -> submit("operator:flood", createRequest("g" + i, "north"), ""))
+        .toList()
+        .forEach(this::awaitIndex);
+
+    assertEquals(isPaced, fixture.getNowMillis() - startMillis >= 90);
+  }
+
   @Test
   void instructionPassesAFloodOfCeasesButNotItsFirstCease() {
     var ceases =

@@ -8,7 +8,8 @@ import java.util.Objects;
 /**
  * Finds the floods among the ready submissions, and paces them. One identity's instructions, ceases
  * or cancellations are a flood from a decision that leaves over {@link
- * SetpointBudget#getMaxBacklogCount} of them waiting, until none waits. See journal/floods.md.
+ * SetpointBudget#getMaxBacklogCount} of them waiting, until none has left a quarter of that for a
+ * second. See journal/floods.md.
  */
 final class FloodControl {
   /**
@@ -18,13 +19,16 @@ final class FloodControl {
   private static final long PAUSE_NANOS_PER_DECISION = 250_000;
 
   /** Replicating, applying and forwarding a setpoint takes less than this. */
-  private static final long PAUSE_NANOS_PER_SETPOINT = 40;
+  private static final long PAUSE_NANOS_PER_SETPOINT = 80;
 
   /** A booking's are not forwarded, and a day's bookings must be decided before they expire. */
   private static final long PAUSE_NANOS_PER_BOOKED_SETPOINT = 10;
 
   /** Shorter pauses add up, so that small entries share a commit. */
   private static final long MIN_PAUSE_NANOS = 6_000_000;
+
+  /** A client that resends each answer has part of its flood in the journal and at the barrier. */
+  private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
 
   private record Source(String caller, boolean isStop, boolean isCease) {
     static Source of(QueuedSubmission item) {
@@ -37,6 +41,7 @@ final class FloodControl {
     private long setpointCount;
     private int itemCount;
     private boolean isFlood;
+    private boolean wasLarge;
   }
 
   private final LeaderLog log;
@@ -64,13 +69,29 @@ final class FloodControl {
     Source source = Source.of(item);
     Backlog backlog = Objects.requireNonNull(backlogBySource.get(source));
     backlog.setpointCount -= item.getSetpointCount();
-    if (--backlog.itemCount == 0) {
-      backlogBySource.remove(source);
-      floodCount -= backlog.isFlood ? 1 : 0;
-    } else if (!backlog.isFlood && backlog.setpointCount > budget.getMaxBacklogCount()) {
+    backlog.itemCount--;
+    backlog.wasLarge |= backlog.setpointCount > budget.getMaxBacklogCount() / 4;
+    if (!backlog.isFlood && backlog.setpointCount > budget.getMaxBacklogCount()) {
       backlog.isFlood = true;
       floodCount++;
+      checkFlood(source, backlog);
+    } else if (!backlog.isFlood && backlog.itemCount == 0) {
+      backlogBySource.remove(source);
     }
+  }
+
+  private void checkFlood(Source source, Backlog backlog) {
+    if (backlog.wasLarge || backlog.setpointCount > budget.getMaxBacklogCount() / 4) {
+      backlog.wasLarge = false;
+      log.schedule(CHECK_INTERVAL_NANOS, () -> checkFlood(source, backlog));
+      return;
+    }
+    backlog.isFlood = false;
+    floodCount--;
+    if (backlog.itemCount == 0) {
+      backlogBySource.remove(source);
+    }
+    resumeListener.run();
   }
 
   boolean hasFlood() {

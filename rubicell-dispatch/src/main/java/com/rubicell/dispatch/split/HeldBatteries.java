@@ -22,7 +22,7 @@ final class HeldBatteries {
   private static final int MAX_EXTRAPOLATION_FACTOR = 4;
 
   /** A level of this many mean homes tolerates the changes of one released home. */
-  private static final int LEVEL_TO_HOME_RATIO = 70;
+  private static final int LEVEL_TO_HOME_RATIO = 100;
 
   /** This many homes may stay released at any level, so a small region holds no more for that. */
   private static final int MIN_RELEASED_LIMIT = 64;

@@ -75,7 +75,9 @@ abstract class MeterFilter {
     }
     minWatts = Math.min(minWatts, runMinWatts);
     maxWatts = Math.max(maxWatts, runMaxWatts);
-    recordNoise(isSettled && stepJoules == 0 ? joules - lastJoules : 0);
+    // A change within the error needs no record, and testing its sign would often mispredict.
+    boolean mayBeNoise = isSettled && stepJoules == 0 && Math.abs(joules - lastJoules) > errorJoules;
+    recordNoise(mayBeNoise ? joules - lastJoules : 0);
     lastJoules = joules;
     return endsRun;
   }

@@ -44,8 +44,11 @@ Each change alone, in simulated time: one region of 1,200 field batteries and ho
 | The second loop | 0.26; 1.64 | 0.24; 1.45 | 81 |
 | The predictor | 0.13; 1.54 | 0.08; 1.35 | 81 |
 | And at most `(level / (50 x mean home))^2` released homes | 0.13; 1.30 | 0.08; 0.94 | 84 |
-| With 70, which was chosen | 0.13; 1.07 | 0.08; 0.81 | 87 |
+| With 70 | 0.13; 1.07 | 0.08; 0.81 | 87 |
 | With 90 | 0.13; 0.96 | 0.08; 0.71 | 90 |
+
+On 100 new seeds of 1,300 batteries, 0.6% of the windows exceeded 1% by the meters with 70, and 0.3% with 100, which held 91% instead of 89%. 100 was chosen.
+Without homes, and with 1% of 1,500 inverters stuck, 30 new seeds had a p99 of 0.57% by the meters, against 1.41% with the second loop.
 
 The response was 5.5 s at p50 before, and is 5.3 s. 300 `held_fault` seeds from 80000 pass, among them the three that failed `LIVENESS`.
 
@@ -58,7 +61,7 @@ The tail is at levels of 5% to 15%, and has two sources that no estimator remove
 | A meter of 1 Wh | 147 W for each one with any output, added in squares | 0.4% with all homes held, 0.8% with few |
 | A released home changes its load within the loop's delay | About 130 W for each, added in squares | 1.2% with few homes held |
 
-The first is an error of the measure, and not of the power. Both fall only by holding more homes, which costs their households. 70 is the least that keeps the true output within 1%.
+The first is an error of the measure, and not of the power. Both fall only by holding more homes, which costs their households.
 
 ## Details that decided the result
 
@@ -70,6 +73,8 @@ The first is an error of the measure, and not of the power. Both fall only by ho
 - **The split's count of held batteries is compared with the gateways'.** A lasting difference is a lasting error of one mean home each.
 - **A hub's clock.** Half of the last run's worst windows were at 31 s, in all regions. The first `time` record had waited behind the attachments, and the next one corrected
   228 of 1,800 hubs by over 250 ms, which shortened one second. The gateway now repeats it after 8 s.
+- **Noise is learned.** A meter of 1 kJ steps, or a home that changes each second, ends a run at every reading. The amplitude of readings that rise and fall again then serves as the step.
+- **Tried and removed:** correcting the low bias of a stepped home's first bounds, which halved a mean error of 0.06% and left the p99; and releasing fewer homes in a rotation, which changed 1 window in 2,000.
 
 ## Wrong guesses
 
@@ -83,4 +88,6 @@ The first is an error of the measure, and not of the power. Both fall only by ho
   The second loop gave 99.4% to 100.5%, because it took lag for a gain. That test's limit went from 0.3% to 0.6% for three seeds, and the setpoints got one of 0.2%.
 - When unknown homes are exchanged for others, the first 2 s can be off by their difference. One test's limit for those seconds went from 2,000 W to 3,360 W, which is that difference.
   The second loop had held more than it needed there.
+- With meters that are 3% noisy, a region of 30 has about the second loop's error, but 8 re-splits a minute instead of 3.
+- A reading takes the monitor 44 ns instead of 31 ns, with 20,000 batteries in order. That is 0.03 cores at 2,000,000.
 - It is no shorter. The leader lost about 250 lines, and the gateway gained about 310.

@@ -20,7 +20,8 @@ abstract class MeterFilter {
   private static final int ERROR_DIVISOR = 100;
 
   private static final int MIN_ERROR_JOULES = 2;
-  private static final int NOISE_DECAY_DIVISOR = 64;
+  private static final int NOISE_DECAY_DIVISOR = 512;
+  private static final int MAX_NOISE_GROWTH = 8;
 
   /** Readings are limited to this magnitude, so that their bounds and differences are ints. */
   static final int MAX_JOULES = 1 << 28;
@@ -76,8 +77,9 @@ abstract class MeterFilter {
     minWatts = Math.min(minWatts, runMinWatts);
     maxWatts = Math.max(maxWatts, runMaxWatts);
     // A change within the error needs no record, and testing its sign would often mispredict.
-    boolean mayBeNoise = isSettled && stepJoules == 0 && Math.abs(joules - lastJoules) > errorJoules;
-    recordNoise(mayBeNoise ? joules - lastJoules : 0);
+    boolean mayBeNoise =
+        isSettled && stepJoules == 0 && Math.abs(joules - lastJoules) > errorJoules;
+    recordNoise(mayBeNoise ? joules - lastJoules : 0, errorJoules);
     lastJoules = joules;
     return endsRun;
   }
@@ -95,7 +97,9 @@ abstract class MeterFilter {
   /** Returns the power within the latest bounds that is nearest to {@code watts}. */
   final int findNearestWatts(long watts) {
     // Without steps, a reading is more exact than any assumption.
-    return stepJoules == 0 ? lastJoules : Math.clamp(watts, runMinWatts, runMaxWatts);
+    return stepJoules == 0 && noiseJoules == 0
+        ? lastJoules
+        : Math.clamp(watts, runMinWatts, runMaxWatts);
   }
 
   final int getMiddleWatts() {
@@ -138,11 +142,17 @@ abstract class MeterFilter {
     }
   }
 
-  private void recordNoise(int changeJoules) {
+  private void recordNoise(int changeJoules, int errorJoules) {
     noiseJoules -= Math.ceilDiv(noiseJoules, NOISE_DECAY_DIVISOR);
     if ((long) changeJoules * lastChangeJoules < 0) {
+      int amplitudeJoules = Math.min(Math.abs(changeJoules), Math.abs(lastChangeJoules));
+      // One wrong reading raises it by only a factor, and so does not blunt the filter for long.
       noiseJoules =
-          Math.max(noiseJoules, Math.min(Math.abs(changeJoules), Math.abs(lastChangeJoules)));
+          Math.clamp(
+              Math.min(
+                  amplitudeJoules + amplitudeJoules / 4, MAX_NOISE_GROWTH * (long) errorJoules),
+              noiseJoules,
+              MAX_JOULES);
     }
     lastChangeJoules = changeJoules;
   }

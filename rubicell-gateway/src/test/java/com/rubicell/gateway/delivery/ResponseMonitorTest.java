@@ -44,6 +44,19 @@ class ResponseMonitorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1000, 2430", "1000, 1150", "360, 500"})
+  void learnsAStepThatIsNoWholeWattHourAsNoise(int stepJoules, int watts) {
+    recordReadings(3, 0, 0);
+    for (long elapsed = 1; elapsed <= 600; elapsed++) {
+      long stepCount = elapsed * watts / stepJoules - (elapsed - 1) * watts / stepJoules;
+      recordReadings(1, (int) stepCount * stepJoules, watts);
+      if (elapsed > 60) {
+        assertEquals(watts, (double) monitor.predictWatts(), watts / 50.0, "second " + elapsed);
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1_500, 0, -1_500})
   void flagsAnInverterThatKeepsItsOutput(int commandWatts) {
     recordReadings(60, 5_000, 5_000);

@@ -3,13 +3,14 @@
 import gzip
 import http.client
 import json
+import math
 import os
 import ssl
 import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -133,17 +134,25 @@ def print_thread_states(directory: Path, phase_starts_s: list[int]) -> None:
             print(phase, role, thread.replace(" ", "_"), *(f"{share:.2f}" for share in shares))
 
 
+def measure_reconnection_s(host_directory: Path, loss_s: int) -> float:
+    """Returns how long a host's gateways took to accept 99% as many connections as its silent gateway had."""
+    lost_count = 0
+    accepted_by_second: dict[int, int] = defaultdict(int)
+    for path in host_directory.glob("gateway-*.status.jsonl.gz"):
+        for earlier, later in pairwise(read_samples(path)):
+            if later["status"]["uptime_s"] < earlier["status"]["uptime_s"]:
+                lost_count += earlier["status"]["connections"]
+                break
+            accepted_count = later["status"]["connections_accepted"] - earlier["status"]["connections_accepted"]
+            accepted_by_second[later["second"]] += accepted_count
+    seconds = sorted(second for second in accepted_by_second if second > loss_s)
+    totals = zip(seconds, accumulate(accepted_by_second[second] for second in seconds), strict=True)
+    return next((second - loss_s for second, total in totals if total >= 0.99 * lost_count), math.inf)
+
+
 def print_reconnection_times(directory: Path, loss_s: int) -> None:
-    """Prints when the hosts' gateways again had 99% of the connections that they had before second loss_s."""
-    seconds_by_host = {}
-    for host_directory in {path.parent for path in directory.rglob("gateway-*.status.jsonl.gz")}:
-        counts: dict[int, int] = defaultdict(int)
-        for path in host_directory.glob("gateway-*.status.jsonl.gz"):
-            for sample in read_samples(path):
-                counts[sample["second"]] += sample["status"]["connections"]
-        expected_count = 0.99 * max(count for second, count in counts.items() if second < loss_s)
-        times = (second - loss_s for second, count in counts.items() if second > loss_s and count >= expected_count)
-        seconds_by_host[host_directory.name] = min(times, default=float("inf"))
+    host_directories = {path.parent for path in directory.rglob("gateway-*.status.jsonl.gz")}
+    seconds_by_host = {path.name: measure_reconnection_s(path, loss_s) for path in host_directories}
     ordered = sorted(seconds_by_host.values())
     slowest = sorted(seconds_by_host.items(), key=lambda item: -item[1])[:6]
     print(f"reconnected_s: first {ordered[0]}, half {statistics.median_low(ordered)}", end=", ")

@@ -24,12 +24,15 @@ named `collected-*` hold the smaller ones of an area.
 - [Splitting instructions](split.md)
 - [The sparse, incremental split](sparse-split.md)
 - [Holding the level](control-loop.md)
+- [Holding the level from sums alone](control-loop-from-sums.md)
+- [Ramps near 0 W](ramps-near-zero.md)
+- [Floods by one identity](floods.md)
 - [Homes in the split](homes.md)
 - [A region's level during an outage](outage-level.md)
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
 - [Restrictions](restrictions.md)
-- [The OpenADR client](openadr.md)
+- [Live telemetry and declarations](telemetry.md)
 - [Outcomes and fleet imports](outcomes-and-imports.md)
 - [Instructions that an outage leaves unsent](unsent-instructions.md)
 - [The dispatch leader's thread](leader-thread.md)
@@ -53,7 +56,10 @@ named `collected-*` hold the smaller ones of an area.
 - [Delivery when CPUs are short](overload.md)
 - [Admission and shedding](admission-and-shedding.md)
 - [Each delivery mechanism alone](delivery-mechanisms.md)
+- [Quiet regions](quiet-regions.md)
+- [Gateways that lack CPU time](stragglers.md)
 - [Gateway I/O](gateway-io.md)
+- [A gateway's cost for a battery-second](gateway-cost.md)
 - [The cost of a gateway's delivery logic](delivery-cost.md)
 - [The reconnect storm at the gateway](reconnect-storm.md)
 - [Losing a site](site-loss.md)
@@ -90,6 +96,7 @@ named `collected-*` hold the smaller ones of an area.
 
 ## Operations
 
+- [Replacing the authority](authority-rotation.md)
 - [Publication, the archive and restore](settlers-and-archive.md)
 - [Keeping published bytes](archive-integrity.md)
 - [An archive names its cluster and epoch](archive-identity.md)

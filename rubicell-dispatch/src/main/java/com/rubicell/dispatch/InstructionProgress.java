@@ -163,7 +163,7 @@ final class InstructionProgress {
       return false;
     }
     boolean hasStarted =
-        hasPower(assignment, delivery.applied()) || hasPower(assignment, record.continued());
+        startsLevel(assignment, delivery.applied()) || startsLevel(assignment, record.continued());
     long entryMillis = assignment == null ? 0 : assignment.timeMillis();
     addEvidence(
         key.regionIndex(),
@@ -171,7 +171,7 @@ final class InstructionProgress {
             hasBit(delivery.applied()) || hasBit(record.continued()) || isIdleAsRequired(record),
             hasBit(delivery.unconfirmed()),
             hasStarted ? entryMillis : NEVER,
-            !hasStarted && hasPower(assignment, delivery.unconfirmed())));
+            !hasStarted && startsLevel(assignment, delivery.unconfirmed())));
     if (hasStarted || delivery.closed()) {
       openAssignments.remove(key);
       briefKeys.remove(key);
@@ -189,7 +189,7 @@ final class InstructionProgress {
     var otherOffsets = new BitSet();
     otherOffsets.set(0, IntColumn.countValues(stopped.split().columns().getFirst()));
     otherOffsets.andNot(BitSet.valueOf(record.idle()));
-    return !hasPower(stopped, otherOffsets.toByteArray());
+    return !isHeld(stopped, otherOffsets) && !hasPower(stopped, otherOffsets);
   }
 
   void addEvidence(int regionIndex, Evidence evidence) {
@@ -313,14 +313,23 @@ final class InstructionProgress {
     return false;
   }
 
-  /** A battery that is held at 0 W counts too, because that changes its output. */
-  private static boolean hasPower(Schedule.@Nullable Assignment assignment, byte[] bitmap) {
+  /** Holds of 0 W count only if they are the whole split, as when homes supply the level. */
+  private static boolean startsLevel(Schedule.@Nullable Assignment assignment, byte[] bitmap) {
     if (assignment == null || !hasBit(bitmap)) {
       return hasBit(bitmap);
     }
     BitSet offsets = BitSet.valueOf(bitmap);
-    return offsets.intersects(BitSet.valueOf(assignment.split().heldOffsets()))
-        || assignment.split().columns().stream()
-            .anyMatch(column -> IntColumn.hasNonZeroValue(column, offsets));
+    return assignment.profile().hasPowerAfter(assignment.timeMillis())
+        ? hasPower(assignment, offsets)
+        : isHeld(assignment, offsets) || hasPower(assignment, offsets);
+  }
+
+  private static boolean isHeld(Schedule.Assignment assignment, BitSet offsets) {
+    return offsets.intersects(BitSet.valueOf(assignment.split().heldOffsets()));
+  }
+
+  private static boolean hasPower(Schedule.Assignment assignment, BitSet offsets) {
+    return assignment.split().columns().stream()
+        .anyMatch(column -> IntColumn.hasNonZeroValue(column, offsets));
   }
 }

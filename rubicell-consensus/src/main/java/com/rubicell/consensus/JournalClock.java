@@ -122,6 +122,8 @@ final class JournalClock {
     long errorMillis = wallClockMillis - localMillis;
     long slewMillis = (monotonicMillis - slewedUntilMillis) / MILLIS_PER_SLEWED_MILLI;
     slewedUntilMillis += slewMillis * MILLIS_PER_SLEWED_MILLI;
+    // A pause earns no more than this, because the samples that would object to it are stale.
+    slewMillis = Math.min(slewMillis, MAX_SAMPLE_AGE_MILLIS / MILLIS_PER_SLEWED_MILLI);
     reportStep(errorMillis);
     if (Math.abs(errorMillis) <= 1) {
       // The two clocks are rounded separately.

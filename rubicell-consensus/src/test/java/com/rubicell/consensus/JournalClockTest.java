@@ -43,6 +43,17 @@ class JournalClockTest {
   }
 
   @Test
+  void pauseEarnsNoSlewBeyondTheAgeOfASample() {
+    JournalClock clock = new JournalClock(leader.getEnvironment(), 5);
+    setOffset(List.of(leader), 30_000);
+    cluster.runForMillis(7_000);
+
+    long leadMillis = clock.getLocalTimeMillis() - cluster.simulation.getTimeMillis();
+
+    assertEquals(100, leadMillis);
+  }
+
+  @Test
   void stepOfThirtyDaysIsFollowedOnlyByARestartedReplica() {
     setOffset(cluster.replicas, THIRTY_DAYS_MILLIS);
     cluster.runForMillis(60_000);

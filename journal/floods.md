@@ -32,4 +32,18 @@ shrunk, since a client that resends each answer would otherwise stay just below 
 
 The same bound applies to the setpoints that are decided but not applied. Without it, a slow link to the followers would move the backlog into the journal, where nothing can pass.
 
+## Result
+
+One run of 10 s for each cell, on an otherwise idle machine. Cells are the other identity's p50 and p99 in ms, and how many of its 1,080 answers took over 500 ms. In the first two columns, two benchmarks shared the machine.
+
+| Flood | Before | A flood ends with its backlog; 40 ns a setpoint | It ends a second later; 80 ns |
+|---|---|---|---|
+| Fleet-wide ceases | 4,016; 5,598; 960, and 4 changes of leader | 312; 906; 239 | Not run |
+| Fleet-wide instructions | 3,683; 3,848; 920, and 4 changes | 97; 354; 0 | 19; 306; 0 |
+| Regional ceases | 2,505; 5,065; 960, and 1 change | 251; 1,447; 196 | 75; 1,353; 136 |
+| Regional instructions | 761; 1,360; 907 | 292; 1,002; 181 | Not run |
+
+No leader changed in the later runs, and every instruction of the other identity was accepted. **But a flood can still delay an eighth of them beyond 500 ms.** In the last run of regional ceases, queue and commit each took at most 113 ms, and up to 1,127 were spent
+outside the leader's stages: in the benchmark's api node, or in the leader's socket. Which of the two was not traced.
+
 **The cost.** A large batch of bookings is a flood too. It takes about twice as long as before, and another identity's instruction in its regions refuses the rest of it, where that instruction used to wait.

@@ -205,3 +205,58 @@ On separate machines the return refused nothing, but the barrier's median was 25
 With 40 regions, splitting takes 80 ms a second and applying availability 43, and the thread was 42% to 45% busy under the profiler. Tasks over 10 ms remain: a fleet-wide split,
 and a new leader's first splits and queries. The link threads take 0.8 cores for about 60,000 small messages a second, by estimate. While batteries reconnect, each report
 with a new one still fetches its whole region's setpoints again, for 0.2 cores.
+
+## Messages, rosters and the limits
+
+### Problem
+
+With 2,000,000 connections on 168 real gateways, the first instruction of a burst committed in 4 to 7 ms and later ones in 14, and the time outside the leader was 13. The leader's tasks were short and its queue was empty. By estimate, it
+then handled 90,000 packets a second, through a tunnel in user space. Its report worker used 0.41 cores, half of that to merge rosters again, as it did whenever one gateway was deprioritized or restored.
+
+### Changes
+
+They were not measured separately, and the savings are estimates.
+
+| Change | Saves, with 168 gateways |
+|---|---|
+| Followers get no barrier reports, since only the leader answers | 6,700 messages a second, and their TCP acknowledgements |
+| A gateway spaces its barrier reports by 50 µs for each gateway | Up to half of them in a burst |
+| A round of updates skips a gateway whose grant has just carried setpoints | 6,700 messages a second in a burst |
+| A grant request uses its grant's connection | Their TCP acknowledgements |
+| A link thread sends control messages first, and builds updates in slices | A wait of up to 20 ms behind a fleet-wide update |
+| `MergedRosters` keeps up to four states for each battery | Every merge after the first. Light gateways seldom change their service, so the benchmark cannot show it |
+
+### Result
+
+`LeaderBenchmark` at 2,000,000 batteries, `efc22a52` against `11ddd328`, alternating. Two benchmarks ran at once on 16 CPUs each of an otherwise idle machine. The first run of the earlier commit also lost much CPU time to the host.
+Both commits have the [barrier that runs during an election](barrier.md#the-previous-leaders-grants).
+
+| Regions; lost replicas | Commit | Node thread busy, before the fault | Longest task, ms | Longest acknowledgement after the loss; after the return | Over 500 ms, of 3,800 |
+|---|---|---|---|---|---|
+| 330; the leader | Earlier | 34%, 41%, 39% | 69, 22, 27 | 312, 312, 304; 818, 257, 212 | 146, 0, 0 |
+| | Later | 42%, 43%, 38% | 33, 25, 20 | 404, 293, 271; 375, 277, 394 | 0, 0, 0 |
+| 40; two followers | Earlier | 51%, 44%, 44% | 22, 14, 15 | 356, 253, 287; 327, 484, 317 | 3, 0, 0 |
+| | Later | 45%, 45%, 42% | 19, 14, 11 | 260, 267, 254; 359, 516, 317 | 0, 1, 0 |
+
+**Wrong guess: that fewer packets would save the link threads' time, or shorten the commit.** The machine's TCP segments fell from 75,000 a second, in one run elsewhere, to 54,000. But the link threads used 1,040 ms a second before and 970 to 1,080 after, and the latencies
+are within the noise. On separate hosts, the typical commit stayed at 16 to 19 ms. So its cause there is still unknown. The next step is to timestamp an entry at each hop.
+
+The targets of 35% and 10 ms are missed. No part of the profile is much over a tenth of the thread's work. A fleet-wide instruction needs 23 ms of parallel work, and on the node thread another 5 to decide and append it, 7 to encrypt it for four followers, and 5 to apply it.
+
+### Beyond the target
+
+Single runs at `00e61880` with 330 regions, each alone on that machine. The host withheld much CPU time from the second.
+
+| Load | Node thread | Link threads, of 3 cores | Acknowledgement p50; p99; maximum | Over 500 ms |
+|---|---|---|---|---|
+| 20,000 instructions a minute, with the leader's site lost and back | 65% to 69% | 1.6 to 1.8 | 146; 565; 663 before the fault, and at most 467 after it | 118 of 10,673 |
+| 6,000 a minute, and four fleet-wide reversals a second | 52% | 1.6 | 222; 549; 615 | 28 of 1,080 |
+| 6,000 a minute, and 250 more a second, one region after another | 73% | 1.4 | 71; 553; 573 | 83 of 1,080 |
+
+Nothing was refused. No queue or commit took over 122 ms, and the slow answers had up to 406 ms outside the leader's stages, where the benchmark's own process may be the cause. By extrapolation, the node thread is full at 35,000 to 40,000 instructions a minute.
+Runs at 4,000,000 and 8,000,000 batteries gave no result, because their imports had not finished in the 190 s allowed.
+
+### A cold successor
+
+On separate hosts, a leader handed over in the middle of a burst. Its successor's first 20 splits took 5 ms on average and up to 33, and the next 50 about 2, against 0.3 later. About 25 acknowledgements took 500 to 578 ms. Probably the warm-up's
+compiled code does not survive the real fleet's branches. Followers could repeat one applied instruction's split each second and discard it. That was not built.

@@ -6,6 +6,7 @@ import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -73,11 +74,22 @@ final class SimulationRun {
 
   /** Throws {@link Check.Violation} or the exception that stopped a node, if the run fails. */
   void runToCompletion() {
+    runToCompletion(Optional.empty());
+  }
+
+  /** With {@code firstRuleset}, the scenario begins once that ruleset is in force. */
+  void runToCompletion(Optional<Ruleset> firstRuleset) {
     var cluster = new SimulatedCluster(context);
     var administrator = new SimulatedAdministrator(context, cluster);
     var operator = new SimulatedOperator(context, cluster);
     var faults = new FaultInjector(context, cluster, operator);
     var liveness = new LivenessChecker(context, cluster, operator);
+    if (firstRuleset.isPresent()) {
+      administrator.publishRuleset(firstRuleset.get());
+      waitUntilEmpty(faults, "unanswered commands", administrator::listUnansweredCommands);
+      // It waits for the administrator's prices, which apply from the period after the next.
+      context.simulation().runFor(Duration.ofSeconds(2L * context.settings().periodSeconds()));
+    }
     if (context.scenario().checksLiveness()) {
       waitForAcknowledgements(cluster, faults, context.simulation().getTimeMillis() / 1000 + 3);
       int version1Seconds =

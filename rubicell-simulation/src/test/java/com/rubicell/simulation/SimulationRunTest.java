@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.settlement.Ruleset;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +19,12 @@ class SimulationRunTest {
     var totals = new Statistics();
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       runSeed(seed).statistics().getCounts().forEach(totals::addCount);
+    }
+    // Whether a seed's own change of algorithm ever takes effect depends on its timing.
+    for (int version = 2; version <= Ruleset.GbBalancing.NEWEST_VERSION; version++) {
+      var run = new SimulationRun(/* seed= */ version, /* printsTrace= */ false);
+      run.runToCompletion(Optional.of(new Ruleset.GbBalancing(version, 5_000_000, 2)));
+      run.getContext().statistics().getCounts().forEach(totals::addCount);
     }
     for (String name :
         List.of(
@@ -64,7 +72,7 @@ class SimulationRunTest {
   private static RunContext runSeed(long seed) {
     var run = new SimulationRun(seed, /* printsTrace= */ false);
     assertDoesNotThrow(
-        run::runToCompletion,
+        () -> run.runToCompletion(),
         "reproduce with: bin/simulate-faults --seeds 1 --trace --first-seed " + seed);
     return run.getContext();
   }

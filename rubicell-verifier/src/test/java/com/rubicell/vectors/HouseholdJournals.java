@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
 import com.rubicell.model.dispatch.OfflineBatteries;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One seeded period of one region under the baseline rule, with a reading from every battery in
@@ -83,6 +85,9 @@ public final class HouseholdJournals {
     baselineWatts = (long) batteryCount * random.nextInt(-1000, 1500);
     journals.enrolBatteries(
         "north", 0, batteryCount, 0, new BatteryRating(RATING_WATTS, RATING_WATTS, 13_500, ""));
+    int[] batteries = IntStream.range(0, batteryCount).toArray();
+    List<String> householdIds = IntStream.of(batteries).mapToObj(i -> "h" + i % 7).toList();
+    journals.appendEntry(new HouseholdChange(CALLER, PERIOD, batteries, householdIds));
   }
 
   public static void writeJournals(

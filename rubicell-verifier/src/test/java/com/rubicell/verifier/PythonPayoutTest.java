@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares {@code rubicell payout} with {@code payout.py}, which follows the specification. */
@@ -26,14 +27,17 @@ class PythonPayoutTest {
 
   @TempDir Path directory;
 
-  static LongStream generateSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4));
+  /** Only the homes of {@code corrections-} deliver their levels, and have meter corrections. */
+  static Stream<Arguments> listVectors() {
+    return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4))
+        .boxed()
+        .flatMap(seed -> Stream.of("payout-", "corrections-").map(name -> Arguments.of(name, seed)));
   }
 
-  @ParameterizedTest(name = "seed={0}")
-  @MethodSource("generateSeeds")
-  void writesTheSameFilesBeforeAndAfterCorrections(long seed) throws IOException {
-    List<Path> bundles = VectorWriter.writeVector("payout-" + seed, directory);
+  @ParameterizedTest(name = "{0}{1}")
+  @MethodSource("listVectors")
+  void writesTheSameFilesBeforeAndAfterCorrections(String prefix, long seed) throws IOException {
+    List<Path> bundles = VectorWriter.writeVector(prefix + seed, directory);
     String percent = PERCENTS.get((int) (seed % PERCENTS.size()));
     long earlierSeal = readSealNumber(bundles.getLast()) / 2;
     List<Path> earlierBundles =

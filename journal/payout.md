@@ -23,6 +23,14 @@ Each battery's share is truncated to 10^-9 pence instead. That moves at most 0.3
 
 A later run rounds the whole span again and subtracts what was paid. Dividing only a correction's difference would not do: a correction changes the weights too.
 
+## A second implementation
+
+`verifiers/python/payout.py` was written from the specification by a model that had not read the Java command. It reuses the Python verifier's replay, so it verifies each bundle, and
+takes a battery's household from that revision's own registry, where the command reads only the newest. Its first version wrote the same bytes as the command, on random journals with household changes,
+moves, retirements, negative periods and corrections, and on a real cluster's bundles. `PythonPayoutTest` keeps that comparison.
+
+The rule needed no guess. The specification was silent on the `'` before an id when rows are matched, on gaps between periods, on how an earlier run is checked, and on `account.csv`.
+
 ## Speed
 
 `rubicell-verifier/payout-bundles DIR BATTERIES 1440` writes a month in which 330 regions deliver in every period. Its periods share one `batteries.csv` in the page cache, so a real month adds the reading of 11 GB

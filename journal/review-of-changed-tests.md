@@ -132,6 +132,27 @@ the simulation's changes since `1e4f68d7`, and every changed or deleted line of 
 | `RandomBookingTest`, whose two expected failures became plain tests; `PackedBitmapTest`, `PythonVerifierTest` | Stricter | None |
 | `DeliveryCollectorTest`, `SimulatedEnvironment`, fixtures and changed signatures | The same assertions. Tasks take simulated time only where a test asks for it. | None |
 
+## The faster barrier, the new control loop and floods
+
+A model that wrote no product code read every changed or deleted line of a test from `24dd7aae` to `REVIEWED`. No released fixture or golden vector was modified.
+`barrier.pml` changed with its rule and gained two mutations, and `quiet.pml` is new.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `BarrierTest` and `AnnouncementTest` bound the age of the gateway's grant at the acknowledgement, and no longer the wait since the commit | As strict for P2, which rests on that age. A new leader's case gained a successor that was cut off. | A history with 14 faults of the leader |
+| Six tests of the wait for a silent gateway first start a fan-out | The same bounds. A gateway with quiet regions is no longer waited for. | A history with 11 faults, most of them of gateways |
+| `OutputHistoryTest` is deleted with its class | It held two regression tests. | `FieldTrackingTest` and `ResponseMonitorTest` have them now. |
+| `HomesTest` allows 3,360 W, not 2,000 W, for 3 s after an exclusion | **Looser** for those seconds. From 10 s on it allows 1,000 W, which is stricter. | None |
+| `ControlLoopTest` allows the mean output of slowly ramping inverters an error of 0.6%, not 0.3% or 0.5% | **Looser.** The former loop also corrected their lag, and the new one does not. The setpoints now have a bound of 0.2%. | The bound was first 2%, and was tightened. |
+| `ControlLoopTest` drops an expected failure for the 9 s after a derating ends | Right: that span included the inverters' own delay. Two other expected failures became assertions. | None |
+| `InstructionFloodTest` has a backlog of 600, not 1,000, and `StopStreamTest` waits 300 ms, not 100, for a flood's last cease | They follow the pacing of floods. New cases cover 1,000. | The history checker has a flood. |
+| `OfferCostTest` no longer bounds the steps of a search | The search left the node thread. An expected failure became an assertion. | None |
+| `OverloadTest` has a lighter bottleneck in a test of the same change | Stricter: with the former one, it passed without the rule that it checks. | None |
+| `SparseDeliveryTest` loses the case of a shared deadline | It went with that rule. | None |
+| `OperatorApiTest` checks the telemetry's roles with `HEAD` | The same route, whose body has no end | None |
+| `HandshakeQueueTest`, `ForkedAuditsTest`, `ReadingOutboxTest`, `BatteryClientTest`, fixtures and changed signatures | As exact, for changed behaviour | None |
+| The history checker excuses an `idle` record while an earlier release is in flight, a refused booking of 0 W that names a later booking, and a reported unsent instruction beside a starved gateway | **Looser,** each for a documented outcome. The reviewer made these changes, and nobody else has read them. | None |
+
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.
@@ -176,3 +197,4 @@ the simulation's changes since `1e4f68d7`, and every changed or deleted line of 
   stops only what it displaced, and a reading may be journaled twice after every replica has lost an interval file.
 - A corrected retry can be refused `out_of_order` if its new `issued_at` equals that of a later request in its chain.
 - The cease dialog stays amber for one lease from a period's start.
+- Another identity's instruction refuses what a flood has queued for its regions, and a large batch of bookings counts as a flood.

@@ -134,7 +134,7 @@ the simulation's changes since `1e4f68d7`, and every changed or deleted line of 
 
 ## The faster barrier, the new control loop and floods
 
-A model that wrote no product code read every changed or deleted line of a test from `24dd7aae` to `REVIEWED`. No released fixture or golden vector was modified.
+A model that wrote no product code read every changed or deleted line of a test from `24dd7aae` to `b13ee025`. No released fixture or golden vector was modified.
 `barrier.pml` changed with its rule and gained two mutations, and `quiet.pml` is new.
 
 | Change | Verdict | Action |

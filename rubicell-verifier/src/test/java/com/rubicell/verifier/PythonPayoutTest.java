@@ -31,7 +31,8 @@ class PythonPayoutTest {
   static Stream<Arguments> listVectors() {
     return LongStream.rangeClosed(1, Long.getLong("rubicell.seedCount", 4))
         .boxed()
-        .flatMap(seed -> Stream.of("payout-", "corrections-").map(name -> Arguments.of(name, seed)));
+        .flatMap(
+            seed -> Stream.of("payout-", "corrections-").map(name -> Arguments.of(name, seed)));
   }
 
   @ParameterizedTest(name = "{0}{1}")

@@ -28,8 +28,13 @@ an old copy names an old set of peers. With voters A and B, add C. A and C are a
 
 A leader also gives the membership its own term before its first step. No counterexample shows that this is needed.
 
-With three replicas, three terms, two changes and one old disk, Spin searches 3,293,352 states without a violation.
+With three replicas, three terms, two changes and one old disk, Spin searches 3,293,352 states without a violation. With four replicas and two terms it searches 11,292,087.
 An election, a commit and a recovery are single steps in it. `models/recovery.pml` justifies that for a fixed set, and the two have not been checked together.
+
+## A prototype
+
+Commit `9fd8a029`, on the branch `leader-membership`, has these rules in the consensus library, for voters among a fixed list of replicas. It passes the library's tests, and 2,000 seeds of random faults with changes between three and five voters.
+It is not in the product, since nothing could call it yet. Its first version sent the membership in every message, and the 24 more bytes in each heartbeat stopped a transfer over the tests' slowest link. It now omits the initial one.
 
 ## What else it needs
 

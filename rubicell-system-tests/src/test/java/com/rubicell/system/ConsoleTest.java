@@ -181,6 +181,20 @@ final class ConsoleTest {
   }
 
   @Test
+  void findsTheRestrictionsOfABattery() throws Exception {
+    String end = "--end=" + Instant.now().plusSeconds(400_000);
+    String start = "--start=" + Instant.now().plusSeconds(300_000);
+    for (String batteryId : List.of("first", "third")) {
+      TestCluster.runCommand(fixture.cluster, "restriction", "add", "--id=away-" + batteryId, "--battery=" + batteryId, start, end, "--max-export-w=0", "--max-import-w=0").requireSuccess();
+    }
+    browser.logIn(fixture.cluster, "viewer");
+    browser.waitForText("#restrictions", "(?s)away-first first opted out.*away-third");
+    browser.findElement("#restriction-search").sendKeys("third\n");
+    browser.waitForText("#restriction-summary", "1 scheduled or in force for third");
+    assertFalse(browser.findElement("#restrictions").getText().contains("away-first"));
+  }
+
+  @Test
   void showsBookingsWithTheirRisksAndChanges() throws Exception {
     browser.logIn(fixture.cluster, "operator");
     browser.waitForText("#metrics", "Available batteries\\s+3\\s");

@@ -7,7 +7,7 @@ import { formatIds, formatTime } from "./format.js";
 import { formatReference, refreshOutcomes, updateInstructionFilters } from "./instructions.js";
 import { createPowerChart } from "./power-chart.js";
 import { createRegionMetrics, isSilent, renderRegions } from "./regions.js";
-import { refreshRestrictions } from "./restrictions.js";
+import { refreshRestrictions, updateRestrictionSearch } from "./restrictions.js";
 import { getParameter, setParameters } from "./route.js";
 import { renderSchedule } from "./schedule.js";
 
@@ -46,6 +46,7 @@ export const controlRoomView = {
     }
     renderScopeSelect();
     updateInstructionFilters();
+    updateRestrictionSearch();
     const regionId = getParameter("region");
     follower.followStream(
       `/overview/stream${regionId ? `?region=${encodeURIComponent(regionId)}` : ""}`,

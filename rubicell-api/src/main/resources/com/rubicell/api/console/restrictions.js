@@ -1,8 +1,9 @@
 /** The network limits, opt-outs and reserves that have not ended. */
 
 import { fetchJson } from "./api.js";
-import { createSpan, getElement } from "./dom.js";
+import { createSpan, getElement, getTypedElement } from "./dom.js";
 import { formatCount, formatDateTime, formatIds, formatPower, formatWattHours } from "./format.js";
+import { getParameter, setParameters } from "./route.js";
 import { PagedTable, createTextColumn } from "./table.js";
 
 /** A page of restrictions costs the dispatch leader more than a sample does. */
@@ -38,24 +39,55 @@ const table = new PagedTable(
 
 getElement("restrictions").append(table.element);
 
-let shownRegionId = "";
+const searchInput = getTypedElement("restriction-search", HTMLInputElement);
+searchInput.onchange = () => setParameters({ restricted: searchInput.value.trim() });
+searchInput.oninput = () => searchInput.value || setParameters({ restricted: "" });
+
+let shownQuery = "";
 let refreshMillis = -Infinity;
+
+export function updateRestrictionSearch() {
+  searchInput.value = getParameter("restricted");
+}
 
 /** @param {string} regionId empty for the fleet @param {AbortSignal} signal */
 export async function refreshRestrictions(regionId, signal) {
-  if (regionId === shownRegionId && performance.now() - refreshMillis < REFRESH_INTERVAL_MILLIS) {
+  const searchId = getParameter("restricted");
+  const query = `${regionId} ${searchId}`;
+  if (query === shownQuery && performance.now() - refreshMillis < REFRESH_INTERVAL_MILLIS) {
     return;
   }
-  const filter = regionId ? `&region_id=${encodeURIComponent(regionId)}` : "";
-  /** @type {{restrictions: Restriction[], next_after: string | null}} */
-  const page = await fetchJson(`/v1/restrictions?limit=${MAX_RESTRICTION_COUNT}${filter}`, signal);
-  shownRegionId = regionId;
+  const pages = await Promise.all(
+    listFilters(regionId, searchId).map((filter) => fetchPage(filter, signal)),
+  );
+  shownQuery = query;
   refreshMillis = performance.now();
-  table.setRows(page.restrictions);
-  getElement("restriction-summary").textContent =
-    page.next_after === null
-      ? `${formatCount(page.restrictions.length)} scheduled or in force`
-      : `the first ${formatCount(page.restrictions.length)} by id · select a region for the others`;
+  const restrictions = pages.flatMap((page) => page.restrictions);
+  table.setRows(restrictions);
+  const count = formatCount(restrictions.length);
+  const scope = searchId ? ` for ${searchId}, in any region` : "";
+  getElement("restriction-summary").textContent = pages.every((page) => page.next_after === null)
+    ? `${count} scheduled or in force${scope}`
+    : `the first ${count} by id · select a region, or search, for the others`;
+}
+
+/** @param {string} regionId @param {string} searchId of a zone or a battery */
+function listFilters(regionId, searchId) {
+  if (searchId) {
+    return /^[\w-]{1,64}$/.test(searchId) ? [`zone_id=${searchId}`, `battery_id=${searchId}`] : [];
+  }
+  return [regionId ? `region_id=${encodeURIComponent(regionId)}` : ""];
+}
+
+/**
+ * @param {string} filter @param {AbortSignal} signal
+ * @returns {Promise<{restrictions: Restriction[], next_after: string | null}>}
+ */
+function fetchPage(filter, signal) {
+  return fetchJson(
+    `/v1/restrictions?limit=${MAX_RESTRICTION_COUNT}${filter && "&"}${filter}`,
+    signal,
+  );
 }
 
 /** @param {Restriction} restriction */

@@ -7,7 +7,6 @@ server_program=${1:?usage: openadr-demo.sh VTN, the example server of go-openadr
 rubicell=$(dirname "$0")/../bin/rubicell
 base_port=${BASE_PORT:-7400}
 server_url=http://127.0.0.1:$((base_port - 1))
-listen=127.0.0.1:$((base_port - 2))
 directory=$(mktemp -d)
 export RUBICELL_CLUSTER=$directory/cluster
 
@@ -51,7 +50,46 @@ has_capacity() {
 }
 
 has_reports() {
-  call_server GET /reports | jq -e 'length == 2'
+  call_server GET /reports | jq -e 'length == 3'
+}
+
+# Argument: the instance's number. Sets instance_pid.
+start_instance() {
+  local listen=127.0.0.1:$((base_port - 1 - $1))
+  cat >"$directory/openadr-$1.toml" <<END
+server_url = "$server_url"
+client_name = "fleet"
+client_id = "fleet"
+client_secret_file = "secret"
+listen = "$listen"
+webhook_url = "http://$listen/webhook"
+
+[[program]]
+id = "$program_id"
+price_per_mwh = 160
+
+[[target]]
+name = "north"
+region_id = "north"
+
+[[target]]
+name = "elm-road"
+zone_id = "elm-road"
+END
+  "$rubicell" openadr "$directory/openadr-$1.toml" 2>"$directory/openadr-$1.log" &
+  instance_pid=$!
+  wait_until grep -q following "$directory/openadr-$1.log"
+}
+
+has_subscriptions() {
+  call_server GET /subscriptions | jq -e 'length == 2'
+}
+
+kill_dispatch_leader() {
+  local leader pid
+  leader=$("$rubicell" cluster status | awk '/^dispatch.* leader / {print $1}')
+  read -r pid _ <"$(echo "$RUBICELL_CLUSTER"/hosts/*/"$leader"/node.pid)" || true
+  kill -KILL "$pid"
 }
 
 "$rubicell" cluster init --period-s 5 --base-port "$base_port" --shards 1 --gateways 1 >/dev/null
@@ -83,28 +121,11 @@ call_server POST /vens \
   '{"objectType": "BL_VEN_REQUEST", "clientID": "fleet", "venName": "fleet", "targets": ["north", "elm-road"]}' >/dev/null
 
 echo fleet-secret >"$directory/secret"
-cat >"$directory/openadr.toml" <<END
-server_url = "$server_url"
-client_name = "fleet"
-client_id = "fleet"
-client_secret_file = "secret"
-listen = "$listen"
-webhook_url = "http://$listen/webhook"
-
-[[program]]
-id = "$program_id"
-price_per_mwh = 160
-
-[[target]]
-name = "north"
-region_id = "north"
-
-[[target]]
-name = "elm-road"
-zone_id = "elm-road"
-END
-"$rubicell" openadr "$directory/openadr.toml" 2>"$directory/openadr.log" &
-wait_until grep -q subscribed "$directory/openadr.log"
+start_instance 1
+first_pid=$instance_pid
+start_instance 2
+second_pid=$instance_pid
+wait_until has_subscriptions
 
 start=$((($(date +%s) / 3600 + 2) * 3600))
 call_server POST /events "$(format_event north 5 $start PT90M DISPATCH_SETPOINT -4)" >/dev/null
@@ -113,18 +134,27 @@ print_step "An event asks for 4 kW of export for 90 minutes:" dispatch schedule 
 event_id=$(call_server POST /events "$(format_event north 1 $((start + 1800)) PT30M DISPATCH_SETPOINT 2)" | jq -r .id)
 print_step "A higher priority imports 2 kW, and then the first event resumes:" dispatch schedule north
 
+kill -KILL "$first_pid"
 call_server PUT "/events/$event_id" "$(format_event north 1 $((start + 1800)) PT15M DISPATCH_SETPOINT 3)" >/dev/null
-print_step "The operator changes it to 3 kW for 15 minutes:" dispatch schedule north
+print_step "The first instance is killed, and the operator changes the event to 3 kW for 15 minutes:" dispatch schedule north
 
+start_instance 1
+kill -KILL "$second_pid"
+kill_dispatch_leader
 call_server DELETE "/events/$event_id" >/dev/null
-print_step "The operator deletes it:" dispatch schedule north
+print_step "The other instance and the dispatch leader are killed, and the operator deletes the event:" dispatch schedule north
 
 call_server POST /events "$(format_event elm-road 1 $start PT2H EXPORT_CAPACITY_LIMIT 6)" >/dev/null
 print_step "A limit on a zone becomes a restriction:" restriction list
 
 call_server POST /events "$(format_event north 1 $((start + 7200)) PT30M DISPATCH_SETPOINT -900)" >/dev/null
-call_server POST /events "$(format_event north 1 $((($(date +%s) / 5 + 1) * 5)) PT10S DISPATCH_SETPOINT -3.6 \
-  '"reportDescriptors": [{"payloadType": "USAGE"}],')" >/dev/null
-printf '\n%s\n' "The server gets a refusal of 900 kW, and the settled kWh of 3.6 kW for 10 s:"
+period=$(($(date +%s) / 5 + 2))
+call_server POST /events "$(format_event north 1 $((5 * period)) PT10S DISPATCH_SETPOINT -3.6 \
+  '"reportDescriptors": [{"payloadType": "USAGE"}, {"payloadType": "BASELINE"}],')" >/dev/null
+printf '\n%s\n' "The server gets a refusal of 900 kW, and the usage and baseline of 3.6 kW for 10 s:"
 wait_until has_reports
 call_server GET /reports | jq -c '.[].resources[0].intervals[0].payloads'
+printf '\n%s\n' "The statements of those two periods have this usage, in kWh:"
+for number in "$period" $((period + 1)); do
+  "$rubicell" statement --period "$number" --json
+done | jq -s 'map(.regions[0].energy.metered_j | tonumber) | add / -3600000'

@@ -31,8 +31,12 @@ so it includes the server's own delivery of the webhook. The aim of at most 50 m
 
 - **A state file, or a leader among the instances:** either needs its own recovery, and the journal already has every outcome.
 - **The modification time in the id:** any edit would rebook every interval, and undo a cease.
-- **A generated model and an OAuth library:** the client reads about 20 members and makes one form request. The JDK's HTTP client and Jackson's tree do that with no new dependency.
+- **A generated model:** the generator needs the contract at build time, and that is another project's file. No maintained Java library for version 3.1 was found. Jackson binds records that have the contract's names instead.
+- **Jackson's tree, and a form request by hand,** which came first. The tree read a `priority` of the wrong type as 0, the highest. Nimbus now builds and parses the token request, but the client sends it, so that a 429 pauses it too.
+- **The JDK's HTTP server:** it needs a key store, and cannot renew a certificate. Vert.x was already a dependency.
+- **One port for the webhook and the metrics:** with TLS in the process, no proxy hides `/metrics` from the internet.
+- **Acting on the schedule of the last poll:** it would save a request, but could displace what another caller has booked since.
 
 ## Not done
 
-MQTT notifications, `BASELINE` reports, relative setpoints, targets over several regions, and TLS on the webhook. CI's server checks required members only, and not the whole contract.
+MQTT notifications, relative setpoints, and targets over several regions. The test server checks the contract only where `shared/data` has it.

@@ -1,4 +1,4 @@
-# For deployments that run `rubicell openadr`. Scrape each instance's `listen` address.
+# For deployments that run `rubicell openadr`. Scrape each instance's `metrics_listen` address.
 groups:
   - name: rubicell-openadr
     rules:

@@ -33,11 +33,14 @@ public record AdapterConfiguration(
     Path clientSecretFile,
     Duration pollInterval,
     Optional<InetSocketAddress> listenAddress,
-    Optional<URI> webhookUrl,
+    Optional<URI> webhookUrl, Optional<TlsFiles> tlsFiles, Optional<InetSocketAddress> metricsAddress,
     Map<String, BigDecimal> pricesByProgramId,
     List<Target> targets) {
   /** An OpenADR target, and the region or zone that it stands for. */
   public record Target(String name, boolean isZone, String id) {}
+
+  /** The PEM files of the webhook. */
+  public record TlsFiles(Path certificateFile, Path keyFile) {}
 
   /** Reads {@code file}, and throws {@link IllegalArgumentException} if it is invalid. */
   public static AdapterConfiguration load(Path file) throws IOException {
@@ -86,8 +89,7 @@ public record AdapterConfiguration(
         "client_secret_file",
         "poll_interval_s",
         "listen",
-        "webhook_url",
-        "program",
+        "webhook_url", "tls_certificate_file", "tls_key_file", "metrics_listen", "program",
         "target");
     JsonNode pollSeconds = root.path("poll_interval_s");
     if (!pollSeconds.isMissingNode()
@@ -95,19 +97,28 @@ public record AdapterConfiguration(
       throw new IllegalArgumentException(
           "poll_interval_s must be an integer from 1 to 60, but was " + pollSeconds);
     }
-    if (root.has("webhook_url") && !root.has("listen")) {
-      throw new IllegalArgumentException("webhook_url needs listen");
+    if (root.has("webhook_url") != root.has("listen")) {
+      throw new IllegalArgumentException("webhook_url and listen must be given together");
+    }
+    Optional<TlsFiles> tlsFiles =
+        root.has("tls_certificate_file") || root.has("tls_key_file")
+            ? Optional.of(new TlsFiles(getPath(root, "tls_certificate_file", file), getPath(root, "tls_key_file", file)))
+            : Optional.empty();
+    Optional<InetSocketAddress> listenAddress = findAddress(root, "listen");
+    if (tlsFiles.isEmpty() && listenAddress.filter(address -> address.isUnresolved() || !address.getAddress().isLoopbackAddress()).isPresent()) {
+      throw new IllegalArgumentException(
+          "listen needs tls_certificate_file and tls_key_file unless it is a loopback address, but was " + root.get("listen"));
     }
     return new AdapterConfiguration(
         parseUrl("server_url", getText(root, "server_url").replaceAll("/+$", "")),
         getText(root, "client_name"),
         getText(root, "client_id"),
-        file.toAbsolutePath().resolveSibling(getText(root, "client_secret_file")),
+        getPath(root, "client_secret_file", file),
         Duration.ofSeconds(pollSeconds.asInt(10)),
-        Optional.ofNullable(root.get("listen")).map(value -> parseAddress(value.asText())),
+        listenAddress,
         Optional.ofNullable(root.get("webhook_url"))
             .map(value -> parseUrl("webhook_url", value.asText())),
-        parsePrices(root),
+        tlsFiles, findAddress(root, "metrics_listen"), parsePrices(root),
         parseTargets(root));
   }
 
@@ -155,12 +166,19 @@ public record AdapterConfiguration(
     return targets;
   }
 
-  private static InetSocketAddress parseAddress(String text) {
-    Matcher matcher = Pattern.compile("(.+):(\\d{1,5})").matcher(text);
-    if (!matcher.matches()) {
-      throw new IllegalArgumentException("listen must be HOST:PORT, but was '" + text + "'");
+  private static Optional<InetSocketAddress> findAddress(JsonNode root, String key) {
+    if (!root.has(key)) {
+      return Optional.empty();
     }
-    return new InetSocketAddress(matcher.group(1), Integer.parseInt(matcher.group(2)));
+    Matcher matcher = Pattern.compile("(.+):(\\d{1,5})").matcher(root.get(key).asText());
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(key + " must be HOST:PORT, but was " + root.get(key));
+    }
+    return Optional.of(new InetSocketAddress(matcher.group(1), Integer.parseInt(matcher.group(2))));
+  }
+
+  private static Path getPath(JsonNode root, String key, Path file) {
+    return file.toAbsolutePath().resolveSibling(getText(root, key));
   }
 
   private static JsonNode getTables(JsonNode root, String key) {

@@ -1,5 +1,7 @@
 package com.rubicell.openadr;
 
+import java.util.Objects;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -30,7 +32,7 @@ record Event(
     Instant createdAt,
     List<Interval> intervals,
     Instant end,
-    JsonNode reportDescriptors) {
+    List<Model.ReportDescriptor> reportDescriptors) {
   static final String SETPOINT = "DISPATCH_SETPOINT";
   static final String EXPORT_LIMIT = "EXPORT_CAPACITY_LIMIT";
   static final String IMPORT_LIMIT = "IMPORT_CAPACITY_LIMIT";
@@ -61,27 +63,24 @@ record Event(
    *
    * @throws IllegalArgumentException if the event cannot be followed
    */
-  static Event parse(JsonNode json, List<String> payloadTypes, Instant now) {
+  static Event parse(Model.Event message, List<String> payloadTypes, Instant now) {
     try {
-      Instant createdAt = parseTime(json.path("createdDateTime").asText());
-      List<Interval> intervals = parseIntervals(json, payloadTypes);
+      Instant createdAt = parseTime(message.createdDateTime());
+      List<Interval> intervals = parseIntervals(message, payloadTypes);
       Instant end =
           intervals.stream()
               .map(interval -> interval.range.end())
               .max(Comparator.naturalOrder())
               .orElse(createdAt);
-      if (json.hasNonNull("duration") && !intervals.isEmpty()) {
-        end = addDuration(intervals.getFirst().range.start(), json.get("duration").asText());
+      if (!message.duration().isEmpty() && !intervals.isEmpty()) {
+        end = addDuration(intervals.getFirst().range.start(), message.duration());
       }
       var event =
           new Event(
-              json.path("id").asText(),
-              json.path("programID").asText(),
-              json.hasNonNull("priority") ? json.get("priority").asLong() : Long.MAX_VALUE,
-              createdAt,
+              message.id(), message.programID(), Objects.requireNonNullElse(message.priority(), Long.MAX_VALUE),createdAt,
               intervals,
               end,
-              json.path("reportDescriptors"));
+              message.reportDescriptors());
       for (String payloadType : payloadTypes) {
         var _ = event.listSegments(payloadType, now);
       }
@@ -147,42 +146,31 @@ record Event(
     }
   }
 
-  private static List<Interval> parseIntervals(JsonNode json, List<String> payloadTypes) {
-    JsonNode defaults = json.path("intervalPeriod");
+  private static List<Interval> parseIntervals(Model.Event message, List<String> payloadTypes) {
+    var defaults = Objects.requireNonNullElse(message.intervalPeriod(), Model.IntervalPeriod.EMPTY);
     List<Interval> intervals = new ArrayList<>();
-    if (isImmediate(defaults.path("start").asText())
-        && defaults.hasNonNull("duration")
-        && addDuration(Instant.EPOCH, defaults.get("duration").asText()).equals(Instant.EPOCH)) {
+    if (isImmediate(defaults.start())
+        && !defaults.duration().isEmpty()
+        && addDuration(Instant.EPOCH, defaults.duration()).equals(Instant.EPOCH)) {
       return intervals;
     }
-    Duration shift = computeStartShift(json);
+    Duration shift = computeStartShift(message.id(), defaults.randomizeStart());
     Instant previousEnd = null;
-    for (JsonNode element : json.path("intervals")) {
-      JsonNode period = element.path("intervalPeriod");
-      JsonNode startText =
-          period.hasNonNull("start") || previousEnd != null
-              ? period.path("start")
-              : defaults.path("start");
-      JsonNode durationText = (period.hasNonNull("duration") ? period : defaults).path("duration");
-      if ((previousEnd == null && !startText.isTextual()) || !durationText.isTextual()) {
-        throw new IllegalArgumentException(
-            "interval " + element.path("id") + " needs an intervalPeriod with start and duration");
+    for (Model.Interval element : message.intervals()) {
+      var period = Objects.requireNonNullElse(element.intervalPeriod(), Model.IntervalPeriod.EMPTY);
+      String startText = (!period.start().isEmpty() || previousEnd != null ? period : defaults).start();
+      String durationText = (period.duration().isEmpty() ? defaults : period).duration();
+      if ((previousEnd == null && startText.isEmpty()) || durationText.isEmpty()) {
+        throw new IllegalArgumentException("interval " + element.id() + " needs an intervalPeriod with start and duration");
       }
       Instant start =
-          previousEnd != null && (!startText.isTextual() || isImmediate(startText.asText()))
+          previousEnd != null && (startText.isEmpty() || isImmediate(startText))
               ? previousEnd
-              : parseTime(
-                      (isImmediate(startText.asText())
-                              ? json.path("modificationDateTime")
-                              : startText)
-                          .asText())
-                  .plus(shift);
-      previousEnd = addDuration(start, durationText.asText());
+              : parseTime(isImmediate(startText) ? message.modificationDateTime() : startText).plus(shift);
+      previousEnd = addDuration(start, durationText);
       var range = new TimeRange(start, previousEnd);
       if (!range.isEmpty()) {
-        intervals.add(
-            new Interval(
-                element.path("id").asInt(), range, parseValues(json, element, payloadTypes)));
+        intervals.add(new Interval(element.id(), range, parseValues(message, element, payloadTypes)));
       }
     }
     intervals.sort(Comparator.comparing(interval -> interval.range.start()));
@@ -195,37 +183,26 @@ record Event(
     return intervals;
   }
 
-  private static Map<String, List<Long>> parseValues(
-      JsonNode event, JsonNode interval, List<String> payloadTypes) {
+  private static Map<String, List<Long>> parseValues(Model.Event event, Model.Interval interval, List<String> payloadTypes) {
     Map<String, List<Long>> wattsByType = new HashMap<>();
-    for (JsonNode payload : interval.path("payloads")) {
-      String type = payload.path("type").asText();
+    for (Model.Payload payload : interval.payloads()) {
+      String type = payload.type();
       if (payloadTypes.contains(type)) {
         requireKilowatts(event, type);
-        wattsByType.put(
-            type,
-            payload.path("values").valueStream().map(value -> parseWatts(type, value)).toList());
+        wattsByType.put(type, payload.values().stream().map(value -> parseWatts(type, Model.MAPPER.valueToTree(value))).toList());
       }
     }
-    if (wattsByType.isEmpty() && !interval.path("payloads").isEmpty()) {
+    if (wattsByType.isEmpty() && !interval.payloads().isEmpty()) {
       throw new IllegalArgumentException(
-          "interval "
-              + interval.path("id")
-              + " needs a payload of "
-              + payloadTypes
-              + ", but has "
-              + interval.findValuesAsText("type"));
+          "interval " + interval.id() + " needs a payload of " + payloadTypes + ", but has " + interval.payloads().stream().map(Model.Payload::type).toList());
     }
     return wattsByType;
   }
 
-  private static void requireKilowatts(JsonNode event, String type) {
-    for (JsonNode descriptor : event.path("payloadDescriptors")) {
-      if (descriptor.path("payloadType").asText().equals(type)
-          && descriptor.hasNonNull("units")
-          && !descriptor.get("units").asText().equals("KW")) {
-        throw new IllegalArgumentException(
-            "the units of " + type + " must be KW, but were " + descriptor.get("units"));
+  private static void requireKilowatts(Model.Event event, String type) {
+    for (Model.PayloadDescriptor descriptor : event.payloadDescriptors()) {
+      if (descriptor.payloadType().equals(type) && !List.of("", "KW").contains(descriptor.units())) {
+        throw new IllegalArgumentException("the units of " + type + " must be KW, but were '" + descriptor.units() + "'");
       }
     }
   }
@@ -246,10 +223,9 @@ record Event(
   }
 
   /** Derives the shift from the event's id, so that every instance computes the same one. */
-  private static Duration computeStartShift(JsonNode json) {
-    String text = json.path("intervalPeriod").path("randomizeStart").textValue();
-    long maxSeconds = text == null ? 0 : addDuration(Instant.EPOCH, text).getEpochSecond();
-    long hash = Long.parseLong(Ids.computeHash(json.path("id").asText()).substring(0, 12), 16);
+  private static Duration computeStartShift(String id, String maxShift) {
+    long maxSeconds = maxShift.isEmpty() ? 0 : addDuration(Instant.EPOCH, maxShift).getEpochSecond();
+    long hash = Long.parseLong(Ids.computeHash(id).substring(0, 12), 16);
     return Duration.ofSeconds(hash % (2 * maxSeconds + 1) - maxSeconds);
   }
 

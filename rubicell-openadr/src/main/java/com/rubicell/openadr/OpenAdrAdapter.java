@@ -1,5 +1,9 @@
 package com.rubicell.openadr;
 
+import java.util.stream.IntStream;
+import java.time.Duration;
+import io.micrometer.core.instrument.Timer;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
@@ -28,7 +32,7 @@ public final class OpenAdrAdapter implements AutoCloseable {
   private final AdapterConfiguration configuration;
   private final VtnClient server;
   private final String bearerToken;
-  private final Optional<WebhookServer> webhookServer;
+  private final WebhookServer webhookServer;
   private final List<Thread> threads = new ArrayList<>();
 
   /** Starts to follow events. {@code administrator} is used only for targets that are zones. */
@@ -42,6 +46,11 @@ public final class OpenAdrAdapter implements AutoCloseable {
     var operatorClient = new OperatorClient(operator);
     var measurements = new RegionMeasurements(operatorClient, new StatementClient(operator));
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    Timer acknowledgementTimer =
+        Timer.builder("rubicell.openadr.acknowledgement")
+            .description("From a notification's arrival until the cluster has accepted its first change.")
+            .serviceLevelObjectives(IntStream.of(5, 10, 15, 20, 25, 30, 40, 50, 60, 80, 100, 150, 250, 500, 1000, 5000).mapToObj(Duration::ofMillis).toArray(Duration[]::new))
+            .register(registry);
     List<TargetWorker> workers = new ArrayList<>();
     for (AdapterConfiguration.Target target : configuration.targets()) {
       Reconciler reconciler =
@@ -51,22 +60,17 @@ public final class OpenAdrAdapter implements AutoCloseable {
               : new RegionReconciler(configuration, operatorClient, target.id());
       workers.add(
           new TargetWorker(
-              configuration,
-              target,
-              server,
-              reconciler,
+              configuration, target, server, reconciler, acknowledgementTimer,
               new Reporter(server, measurements, configuration.clientName(), target)));
       workers.getLast().registerMetrics(registry);
     }
-    webhookServer =
-        configuration.listenAddress().isEmpty()
-            ? Optional.empty()
-            : Optional.of(
-                new WebhookServer(
-                    configuration.listenAddress().get(),
-                    bearerToken,
-                    event -> workers.forEach(worker -> worker.handleNotification(event)),
-                    registry::scrape));
+    webhookServer = new WebhookServer(bearerToken);
+    if (configuration.listenAddress().isPresent()) {
+      webhookServer.serveWebhook(configuration, configuration.listenAddress().get(), event -> workers.forEach(worker -> worker.handleNotification(event)));
+    }
+    if (configuration.metricsAddress().isPresent()) {
+      webhookServer.serveMetrics(configuration.metricsAddress().get(), registry::scrape);
+    }
     operatorClient.connect();
     LOG.info("following {} targets at {}", workers.size(), configuration.serverUrl());
     var pollPermits = new Semaphore(MAX_CONCURRENT_POLL_COUNT, true);
@@ -87,41 +91,35 @@ public final class OpenAdrAdapter implements AutoCloseable {
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
-    webhookServer.ifPresent(WebhookServer::close);
+    webhookServer.close();
     server.close();
   }
 
   /** Writes the subscription at the start, and again whenever the server has lost it. */
   private void maintainSubscription(URI url) {
-    ObjectNode subscription =
-        VtnClient.MAPPER.createObjectNode().put("clientName", configuration.clientName());
-    configuration
-        .targets()
-        .forEach(target -> subscription.withArrayProperty("targets").add(target.name()));
-    ObjectNode operation =
-        subscription
-            .putArray("objectOperations")
-            .addObject()
-            .put("callbackUrl", url.toString())
-            .put("bearerToken", bearerToken);
-    operation.putArray("objects").add("EVENT");
-    operation.putArray("operations").add("CREATE").add("UPDATE").add("DELETE");
+    var subscription =
+        new Model.Subscription(
+            "",
+            configuration.clientName(),
+            configuration.targets().stream().map(AdapterConfiguration.Target::name).toList(),
+            List.of(new Model.ObjectOperation(List.of("EVENT"), List.of("CREATE", "UPDATE", "DELETE"), url.toString(), bearerToken)));
     boolean isWritten = false;
     try {
       while (true) {
         try {
-          Optional<JsonNode> existing =
+          Optional<Model.Subscription> existing =
               server
                   .listObjects("/subscriptions", Map.of("clientName", configuration.clientName()))
                   .stream()
-                  .filter(json -> json.findValuesAsText("callbackUrl").contains(url.toString()))
+                  .map(json -> Model.bind(json, Model.Subscription.class))
+                  .filter(each -> each.objectOperations().stream().anyMatch(operation -> operation.callbackUrl().equals(url.toString())))
                   .findFirst();
           if (existing.isEmpty()) {
             server.send("POST", "/subscriptions", subscription);
             LOG.info("subscribed {}", url);
           } else if (!isWritten) {
             server.send(
-                "PUT", VtnClient.getObjectPath("/subscriptions", existing.get()), subscription);
+                "PUT", VtnClient.getObjectPath("/subscriptions", existing.get().id()), subscription);
           }
           isWritten = true;
         } catch (IOException | IllegalArgumentException e) {

@@ -14,6 +14,7 @@ interface Reconciler {
   /**
    * Submits the difference, and returns what is not followed. It reads the cluster before {@code
    * source}, so that it never undoes what another instance did for a newer version of the events.
+   * {@code acceptanceListener} runs after each change that the cluster accepts.
    */
-  List<Refusal> reconcile(EventSource source) throws IOException, InterruptedException;
+  List<Refusal> reconcile(EventSource source, Runnable acceptanceListener) throws IOException, InterruptedException;
 }

@@ -53,7 +53,7 @@ final class RegionReconciler implements Reconciler {
   }
 
   @Override
-  public List<Refusal> reconcile(EventSource source) throws IOException, InterruptedException {
+  public List<Refusal> reconcile(EventSource source, Runnable acceptanceListener) throws IOException, InterruptedException {
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       List<ScheduledSpan> spans = client.fetchSchedule(regionId);
       List<Event> events = source.fetchEvents();
@@ -79,10 +79,9 @@ final class RegionReconciler implements Reconciler {
             .toList();
       }
       for (String id : plan.cancelledIds()) {
-        cancelInstruction(id);
-      }
+        cancelInstruction(id, acceptanceListener); }
       for (Segment segment : bookings) {
-        bookSegment(segment);
+        bookSegment(segment, acceptanceListener);
       }
     }
     throw new IOException(
@@ -99,7 +98,7 @@ final class RegionReconciler implements Reconciler {
         .toList();
   }
 
-  private void bookSegment(Segment segment) throws IOException, InterruptedException {
+  private void bookSegment(Segment segment, Runnable acceptanceListener) throws IOException, InterruptedException {
     String idPrefix = getIdPrefix(segment);
     for (int number = 0; !refusalsByIdPrefix.containsKey(idPrefix); number++) {
       String id = idPrefix + number;
@@ -107,7 +106,8 @@ final class RegionReconciler implements Reconciler {
       if (status.isEmpty()) {
         InstructionResult result = submitBooking(id, segment);
         if (result.status() == InstructionResult.Status.ACCEPTED) {
-          LOG.info(
+          acceptanceListener.run();
+LOG.info(
               "event {}: booked {} W in {} from {} to {} as {}",
               segment.eventId(),
               segment.watts(),
@@ -187,12 +187,13 @@ final class RegionReconciler implements Reconciler {
   }
 
   /** Two instances may both cancel an instruction. The second cancellation displaces nothing. */
-  private void cancelInstruction(String id) throws IOException, InterruptedException {
+  private void cancelInstruction(String id, Runnable acceptanceListener) throws IOException, InterruptedException {
     String cancellationId = clientIdPrefix + "cancel-" + Ids.computeHash(UUID.randomUUID());
     InstructionResult result =
         submitInOrder(issuedAt -> client.cancelInstruction(id, cancellationId, issuedAt));
     if (result.status() == InstructionResult.Status.ACCEPTED) {
-      LOG.info("cancelled {} in {}", id, regionId);
+      acceptanceListener.run();
+LOG.info("cancelled {} in {}", id, regionId);
     } else if (!result.getReason().equals("out_of_order")) {
       throw new IOException("the cancellation of " + id + " was not accepted: " + result.body());
     }

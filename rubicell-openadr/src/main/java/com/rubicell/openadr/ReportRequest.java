@@ -1,5 +1,7 @@
 package com.rubicell.openadr;
 
+import java.util.Objects;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -7,20 +9,21 @@ import java.util.List;
 
 /** One report that an event's descriptor asks for. */
 record ReportRequest(
-    String payloadType, boolean isAggregate, Instant dueAt, List<Event.Interval> intervals) {
-  static final List<String> METERED_TYPES = List.of("USAGE", "DEMAND");
+    String payloadType, String units, boolean isHistorical, boolean isAggregate, Instant dueAt, List<Event.Interval> intervals) {
+  static final String BASELINE = "BASELINE";
   static final String DISCHARGE_POWER = "STORAGE_MAX_DISCHARGE_POWER";
-  static final List<String> CAPACITY_TYPES = List.of(DISCHARGE_POWER, "STORAGE_MAX_CHARGE_POWER");
+  private static final List<String> HISTORICAL_TYPES = List.of("USAGE", "DEMAND", BASELINE);
+  private static final List<String> FORECAST_TYPES = List.of(DISCHARGE_POWER, "STORAGE_MAX_CHARGE_POWER", BASELINE);
 
   /**
    * Returns the reports of {@code descriptor}.
    *
    * @throws IllegalArgumentException if they cannot be produced
    */
-  static List<ReportRequest> parse(Event event, JsonNode descriptor) {
-    String type = descriptor.path("payloadType").asText();
-    boolean isHistorical = descriptor.path("historical").asBoolean(true);
-    List<String> supportedTypes = isHistorical ? METERED_TYPES : CAPACITY_TYPES;
+  static List<ReportRequest> parse(Event event, Model.ReportDescriptor descriptor) {
+    String type = descriptor.payloadType();
+    boolean isHistorical = Objects.requireNonNullElse(descriptor.historical(), true);
+    List<String> supportedTypes = isHistorical ? HISTORICAL_TYPES : FORECAST_TYPES;
     if (!supportedTypes.contains(type)) {
       throw new IllegalArgumentException(
           "with historical "
@@ -31,22 +34,17 @@ record ReportRequest(
               + type
               + "'");
     }
-    if (descriptor.hasNonNull("units")
-        && !descriptor.get("units").asText().equals(getUnits(type))) {
-      throw new IllegalArgumentException(
-          "the units of "
-              + type
-              + " must be "
-              + getUnits(type)
-              + ", but were "
-              + descriptor.get("units"));
+    List<String> supportedUnits = type.equals(BASELINE) ? List.of("KW", "KWH") : List.of(type.equals("USAGE") ? "KWH" : "KW");
+    String units = descriptor.units().isEmpty() ? supportedUnits.getFirst() : descriptor.units();
+    if (!supportedUnits.contains(units)) {
+      throw new IllegalArgumentException("the units of " + type + " must be " + String.join(" or ", supportedUnits) + ", but were '" + units + "'");
     }
     List<Event.Interval> intervals = event.intervals();
     int size = intervals.size();
-    int count = Math.min(size, getPositive(descriptor, "numIntervals", size));
-    int step = getPositive(descriptor, "frequency", count);
-    int repeatCount = descriptor.hasNonNull("repeat") ? getPositive(descriptor, "repeat", size) : 1;
-    long index = descriptor.path("startInterval").asInt(-1);
+    int count = Math.min(size, getPositive(descriptor.numIntervals(), size));
+    int step = getPositive(descriptor.frequency(), count);
+    int repeatCount = getPositive(Objects.requireNonNullElse(descriptor.repeat(), 1), size);
+    long index = Objects.requireNonNullElse(descriptor.startInterval(), -1);
     if (index < 0) {
       index = !isHistorical ? 0 : repeatCount == 1 ? size : count;
     }
@@ -61,17 +59,13 @@ record ReportRequest(
                 ? covered.getLast().range().end()
                 : index == 0 ? event.createdAt() : covered.getFirst().range().start();
         requests.add(
-            new ReportRequest(type, descriptor.path("aggregate").asBoolean(), dueAt, covered));
+            new ReportRequest(type, units, isHistorical, descriptor.aggregate(), dueAt, covered));
       }
     }
     return requests;
   }
 
-  static String getUnits(String payloadType) {
-    return payloadType.equals("USAGE") ? "KWH" : "KW";
-  }
-
-  private static int getPositive(JsonNode descriptor, String name, int defaultValue) {
-    return descriptor.path(name).asInt() > 0 ? descriptor.path(name).asInt() : defaultValue;
+  private static int getPositive(int value, int defaultValue) {
+    return value > 0 ? value : defaultValue;
   }
 }

@@ -1,5 +1,7 @@
 package com.rubicell.openadr;
 
+import java.util.ArrayList;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,17 +19,28 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends one target's requested reports and its refusals, each once. */
+/** Sends one target's requested reports and its refusals, each once, and revises the reports. */
 final class Reporter {
   private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
   private static final String REFUSAL_TYPE = "RUBICELL_REFUSAL";
+  private static final String QUALITY_TYPE = "DATA_QUALITY";
   private static final Duration MAX_REPORT_DELAY = Duration.ofDays(2);
 
   private final VtnClient server;
   private final RegionMeasurements measurements;
   private final String clientName;
   private final AdapterConfiguration.Target target;
-  private final Map<String, Set<String>> sentNamesByEventId = new HashMap<>();
+  private final Map<String, Map<String, SentReport>> sentReportsByEventId = new HashMap<>();
+
+  /** {@code checkTime} is when this instance last compared it with the cluster. */
+  private static final class SentReport {
+    private Model.Report report;
+    private Instant checkTime = Instant.EPOCH;
+
+    SentReport(Model.Report report) {
+      this.report = report;
+    }
+  }
 
   Reporter(
       VtnClient server,
@@ -42,7 +55,7 @@ final class Reporter {
 
   /** Forgets the reports of deleted events. */
   void retainEvents(Set<String> eventIds) {
-    sentNamesByEventId.keySet().retainAll(eventIds);
+    sentReportsByEventId.keySet().retainAll(eventIds);
   }
 
   void sendRefusal(Refusal refusal) throws IOException, InterruptedException {
@@ -55,29 +68,25 @@ final class Reporter {
                     .map(range -> range.start() + "/" + range.end())
                     .orElse(refusal.detail()),
                 refusal.reason());
-    if (isSent(refusal.eventId(), name)) {
-      return;
-    }
-    LOG.warn(
+    if (findSentReport(refusal.eventId(), name).isPresent()) { return; } LOG.warn(
         "event {} is refused for target {}: {}: {}",
         refusal.eventId(),
         target.name(),
         refusal.reason(),
         refusal.detail());
-    ObjectNode report = createReport(refusal.eventId(), name, target.name());
-    addDescriptor(report, REFUSAL_TYPE);
-    addPayload(addInterval(report, 0, refusal.range()), REFUSAL_TYPE)
-        .add(refusal.reason())
-        .add(refusal.detail());
-    postReport(refusal.eventId(), report);
+    var payload = new Model.Payload(REFUSAL_TYPE, List.of(refusal.reason(), refusal.detail()));
+    postReport(
+        createReport(
+            refusal.eventId(),
+            name,
+            List.of(createDescriptor(REFUSAL_TYPE, "")),
+            new Model.Resource(target.name(), List.of(new Model.Interval(0, refusal.range().map(Reporter::createPeriod).orElse(null), List.of(payload))))));
   }
 
   /** Sends the reports of {@code event} that are due and whose values are known. */
   void sendDueReports(Event event, Instant now) throws IOException, InterruptedException {
-    for (JsonNode descriptor : event.reportDescriptors()) {
-      JsonNode targets = descriptor.path("targets");
-      if (!targets.isEmpty()
-          && targets.valueStream().noneMatch(name -> name.asText().equals(target.name()))) {
+    for (Model.ReportDescriptor descriptor : event.reportDescriptors()) {
+      if (!descriptor.targets().isEmpty() && !descriptor.targets().contains(target.name())) {
         continue;
       }
       List<ReportRequest> requests;
@@ -98,106 +107,114 @@ final class Reporter {
       for (ReportRequest request : requests) {
         if (!request.dueAt().isAfter(now)
             && request.intervals().getLast().range().end().plus(MAX_REPORT_DELAY).isAfter(now)) {
-          sendReport(event.id(), request);
+          sendReport(event.id(), request, now);
         }
       }
     }
   }
 
-  private void sendReport(String eventId, ReportRequest request)
-      throws IOException, InterruptedException {
+  /** A statement can be revised, so a historical report is checked again, ever less often. */
+  private void sendReport(String eventId, ReportRequest request, Instant now) throws IOException, InterruptedException {
     String type = request.payloadType();
+    Instant end = request.intervals().getLast().range().end();
     String name =
         type.toLowerCase(Locale.ROOT)
+            
             + "-"
-            + Ids.computeHash(
-                target.name(),
-                request.isAggregate(),
-                request.intervals().getFirst().range().start(),
-                request.intervals().getLast().range().end());
-    if (isSent(eventId, name)) {
+            + Ids.computeHash(target.name(), request.isAggregate(), request.isHistorical(), request.units(), request.intervals().getFirst().range().start(), end);
+    SentReport sent = findSentReport(eventId, name).orElse(null);
+    if (sent != null
+        && (!request.isHistorical() || sent.checkTime.plus(Duration.between(end, now).dividedBy(4)).isAfter(now))) {
       return;
     }
-    ObjectNode report =
-        createReport(eventId, name, request.isAggregate() ? "AGGREGATED_REPORT" : target.name());
-    addDescriptor(report, type).put("units", ReportRequest.getUnits(type));
-    addDescriptor(report, "DATA_QUALITY");
-    for (Event.Interval interval : request.intervals()) {
-      var measurement = measurements.fetchMeasurement(target.id(), type, interval.range());
-      if (measurement.isEmpty()) {
-        return;
-      }
-      ObjectNode element = addInterval(report, interval.id(), Optional.of(interval.range()));
-      measurement.get().value().ifPresent(value -> addPayload(element, type).add(value));
-      addPayload(element, "DATA_QUALITY").add(measurement.get().quality());
+    var values = measurements.fetchMeasurements(target.id(), request);
+    if (values.isEmpty()) {
+      return;
     }
-    postReport(eventId, report);
+    Model.Report report =
+        createReport(
+            eventId,
+            name,
+            List.of(createDescriptor(type, request.units()), createDescriptor(QUALITY_TYPE, "")),
+            new Model.Resource(request.isAggregate() ? "AGGREGATED_REPORT" : target.name(), createIntervals(request, values.get())));
+    if (sent == null) {
+      postReport(report);
+      return;
+    }
+    if (!listValues(sent.report).equals(listValues(report))) {
+      sent.report = Model.bind(server.send("PUT", VtnClient.getObjectPath("/reports", sent.report.id()), report), Model.Report.class);
+      LOG.info("event {}: revised report {}", eventId, name);
+    }
+    sent.checkTime = now;
   }
 
-  private boolean isSent(String eventId, String name) throws IOException, InterruptedException {
-    if (!sentNamesByEventId.getOrDefault(eventId, Set.of()).contains(name)) {
-      refreshSentNames(eventId);
+  private static List<Model.Interval> createIntervals(ReportRequest request, List<RegionMeasurements.Measurement> values) {
+    List<Model.Interval> intervals = new ArrayList<>();
+    for (int i = 0; i < values.size(); i++) {
+      List<Model.Payload> payloads = new ArrayList<>();
+      values.get(i).value().ifPresent(value -> payloads.add(new Model.Payload(request.payloadType(), List.of(value))));
+      payloads.add(new Model.Payload(QUALITY_TYPE, List.of(values.get(i).quality())));
+      Event.Interval interval = request.intervals().get(i);
+      intervals.add(new Model.Interval(interval.id(), createPeriod(interval.range()), payloads));
     }
-    return sentNamesByEventId.getOrDefault(eventId, Set.of()).contains(name);
+    return intervals;
   }
 
-  private void postReport(String eventId, ObjectNode report)
-      throws IOException, InterruptedException {
-    if (!isSent(eventId, report.path("reportName").asText())) {
+  /** A server may store a number as a double. */
+  private static List<Object> listValues(Model.Report report) {
+    return report.resources().stream()
+        .flatMap(resource -> resource.intervals().stream())
+        .flatMap(interval -> interval.payloads().stream())
+        .flatMap(payload -> payload.values().stream())
+        .map(value -> value instanceof Number number ? (Object) number.doubleValue() : value)
+        .toList();
+  }
+
+  private Optional<SentReport> findSentReport(String eventId, String name) throws IOException, InterruptedException {
+    if (!sentReportsByEventId.getOrDefault(eventId, Map.of()).containsKey(name)) {
+      refreshSentReports(eventId);
+    }
+    return Optional.ofNullable(sentReportsByEventId.getOrDefault(eventId, Map.of()).get(name));
+  }
+
+  private void postReport(Model.Report report) throws IOException, InterruptedException {
+    if (findSentReport(report.eventID(), report.reportName()).isEmpty()) {
       server.send("POST", "/reports", report);
-      LOG.info("event {}: sent report {}", eventId, report.path("reportName").asText());
-      refreshSentNames(eventId);
+      LOG.info("event {}: sent report {}", report.eventID(), report.reportName());
+      refreshSentReports(report.eventID());
     }
   }
 
   /** The server has no idempotency key, so all instances delete every copy but the first. */
-  private void refreshSentNames(String eventId) throws IOException, InterruptedException {
-    List<JsonNode> reports =
-        server.listObjects("/reports", Map.of("eventID", eventId, "clientName", clientName));
-    reports.sort(
-        Comparator.comparing((JsonNode report) -> report.path("createdDateTime").asText())
-            .thenComparing(report -> report.path("id").asText()));
-    Set<String> names = new HashSet<>();
-    for (JsonNode report : reports) {
-      String name = report.path("reportName").asText();
-      if (name.matches("[a-z_]+-[0-9a-f]{24}") && !names.add(name)) {
-        server.send("DELETE", VtnClient.getObjectPath("/reports", report), null);
+  private void refreshSentReports(String eventId) throws IOException, InterruptedException {
+    List<Model.Report> reports =
+        server.listObjects("/reports", Map.of("eventID", eventId, "clientName", clientName)).stream()
+            .map(json -> Model.bind(json, Model.Report.class))
+            .filter(report -> report.reportName().matches("[a-z_]+-[0-9a-f]{24}"))
+            .sorted(Comparator.comparing(Model.Report::createdDateTime).thenComparing(Model.Report::id))
+            .toList();
+    Map<String, SentReport> oldReports = sentReportsByEventId.getOrDefault(eventId, Map.of());
+    Map<String, SentReport> reportsByName = new HashMap<>();
+    for (Model.Report report : reports) {
+      SentReport sent = oldReports.getOrDefault(report.reportName(), new SentReport(report));
+      if (reportsByName.putIfAbsent(report.reportName(), sent) == null) {
+        sent.report = report;
+      } else {
+        server.send("DELETE", VtnClient.getObjectPath("/reports", report.id()), null);
       }
     }
-    sentNamesByEventId.put(eventId, names);
+    sentReportsByEventId.put(eventId, reportsByName);
   }
 
-  private ObjectNode createReport(String eventId, String name, String resourceName) {
-    ObjectNode report =
-        VtnClient.MAPPER
-            .createObjectNode()
-            .put("eventID", eventId)
-            .put("clientName", clientName)
-            .put("reportName", name);
-    report.putArray("resources").addObject().put("resourceName", resourceName);
-    return report;
+  private Model.Report createReport(String eventId, String name, List<Model.PayloadDescriptor> descriptors, Model.Resource resource) {
+    return new Model.Report("", "", eventId, clientName, name, descriptors, List.of(resource));
   }
 
-  private static ObjectNode addDescriptor(ObjectNode report, String type) {
-    return report
-        .withArrayProperty("payloadDescriptors")
-        .addObject()
-        .put("objectType", "REPORT_PAYLOAD_DESCRIPTOR")
-        .put("payloadType", type);
+  private static Model.PayloadDescriptor createDescriptor(String type, String units) {
+    return new Model.PayloadDescriptor("REPORT_PAYLOAD_DESCRIPTOR", type, units);
   }
 
-  private static ObjectNode addInterval(ObjectNode report, int id, Optional<TimeRange> range) {
-    ObjectNode interval = report.withArray("/resources/0/intervals").addObject().put("id", id);
-    range.ifPresent(
-        value ->
-            interval
-                .putObject("intervalPeriod")
-                .put("start", value.start().toString())
-                .put("duration", value.getDuration().toString()));
-    return interval;
-  }
-
-  private static ArrayNode addPayload(ObjectNode interval, String type) {
-    return interval.withArrayProperty("payloads").addObject().put("type", type).putArray("values");
+  private static Model.IntervalPeriod createPeriod(TimeRange range) {
+    return new Model.IntervalPeriod(range.start().toString(), range.getDuration().toString(), "");
   }
 }

@@ -1,5 +1,11 @@
 package com.rubicell.openadr;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ArrayBlockingQueue;
+import io.micrometer.core.instrument.Timer;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,8 +31,15 @@ final class TargetWorker {
   private final AdapterConfiguration.Target target;
   private final VtnClient server;
   private final Reconciler reconciler;
+private final Timer acknowledgementTimer;
   private final Reporter reporter;
-  private final Semaphore notifications = new Semaphore(0);
+  
+  /** The arrival of the oldest notification that no poll has followed. */
+  private final BlockingQueue<Long> notificationNanos = new ArrayBlockingQueue<>(1);
+
+  /** The notification that started the present poll, until that has changed the cluster. */
+  private @Nullable Long triggerNanos;
+
   private volatile Set<String> eventIds = Set.of();
   private volatile long lastSuccessNanos = System.nanoTime();
   private volatile int refusalCount;
@@ -37,12 +50,12 @@ final class TargetWorker {
       AdapterConfiguration configuration,
       AdapterConfiguration.Target target,
       VtnClient server,
-      Reconciler reconciler,
-      Reporter reporter) {
+      Reconciler reconciler, Timer acknowledgementTimer, Reporter reporter) {
     this.configuration = configuration;
     this.target = target;
     this.server = server;
     this.reconciler = reconciler;
+this.acknowledgementTimer = acknowledgementTimer;
     this.reporter = reporter;
   }
 
@@ -59,9 +72,9 @@ final class TargetWorker {
   }
 
   /** Starts a poll if {@code event} has or had this target. Its content is not trusted. */
-  void handleNotification(JsonNode event) {
-    if (eventIds.contains(event.path("id").asText()) || hasTarget(event)) {
-      notifications.release();
+  void handleNotification(Model.EventHeader event) {
+    if (eventIds.contains(event.id()) || event.targets().contains(target.name())) {
+      notificationNanos.offer(System.nanoTime());
     }
   }
 
@@ -89,16 +102,15 @@ final class TargetWorker {
         } finally {
           pollPermits.release();
         }
-        var _ = notifications.tryAcquire(delayMillis, TimeUnit.MILLISECONDS);
-        notifications.drainPermits();
-      }
+        triggerNanos = notificationNanos.poll(delayMillis, TimeUnit.MILLISECONDS);
+}
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
   private void synchronizeTarget() throws IOException, InterruptedException {
-    List<Refusal> refusals = new ArrayList<>(reconciler.reconcile(this::fetchEvents));
+    List<Refusal> refusals = new ArrayList<>(reconciler.reconcile(this::fetchEvents, this::recordAcceptance));
     refusals.addAll(invalidEvents);
     refusalCount = refusals.size();
     reporter.retainEvents(eventIds);
@@ -111,6 +123,13 @@ final class TargetWorker {
     lastSuccessNanos = System.nanoTime();
   }
 
+  private void recordAcceptance() {
+    if (triggerNanos != null) {
+      acknowledgementTimer.record(Duration.ofNanos(System.nanoTime() - triggerNanos));
+      triggerNanos = null;
+    }
+  }
+
   private List<Event> fetchEvents() throws IOException, InterruptedException {
     List<String> payloadTypes =
         target.isZone() ? List.of(Event.EXPORT_LIMIT, Event.IMPORT_LIMIT) : List.of(Event.SETPOINT);
@@ -118,12 +137,12 @@ final class TargetWorker {
     List<Refusal> refusals = new ArrayList<>();
     Set<String> ids = new HashSet<>();
     for (JsonNode json : server.listObjects("/events", Map.of("targets", target.name()))) {
-      String id = json.path("id").asText();
-      if (hasTarget(json)
-          && configuration.pricesByProgramId().containsKey(json.path("programID").asText())
-          && ids.add(id)) {
+      Model.EventHeader header = Model.bind(json, Model.EventHeader.class);
+      String id = header.id();
+      if (header.targets().contains(target.name()) && configuration.pricesByProgramId().containsKey(header.programID())
+      && ids.add(id)) {
         try {
-          parsedEvents.add(Event.parse(json, payloadTypes, Instant.now()));
+          parsedEvents.add(Event.parse(Model.bind(json, Model.Event.class), payloadTypes, Instant.now()));
         } catch (IllegalArgumentException e) {
           refusals.add(
               new Refusal(id, Optional.empty(), "invalid", String.valueOf(e.getMessage())));
@@ -136,10 +155,4 @@ final class TargetWorker {
     return parsedEvents;
   }
 
-  private boolean hasTarget(JsonNode event) {
-    return event
-        .path("targets")
-        .valueStream()
-        .anyMatch(name -> name.asText().equals(target.name()));
-  }
 }

@@ -1,4 +1,14 @@
 package com.rubicell.openadr;
+import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
+import com.nimbusds.oauth2.sdk.token.AccessToken;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.ClientCredentialsGrant;
+import com.nimbusds.oauth2.sdk.AccessTokenResponse;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,20 +34,18 @@ import org.jspecify.annotations.Nullable;
 
 /** HTTP access to an OpenADR server with OAuth client credentials. Thread-safe. */
 final class VtnClient implements AutoCloseable {
-  static final ObjectMapper MAPPER =
-      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-
   private static final int PAGE_SIZE = 50;
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_RETRY_DELAY_SECONDS = 300;
+  private static final long DEFAULT_TOKEN_SECONDS = 3600;
 
   private final AdapterConfiguration configuration;
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
   private final Semaphore requestPermits = new Semaphore(16, true);
   private volatile long resumeNanos = System.nanoTime();
-  private String token = "";
+  private String authorization = "";
   private long tokenExpiryNanos = System.nanoTime();
 
   VtnClient(AdapterConfiguration configuration) {
@@ -73,7 +81,7 @@ final class VtnClient implements AutoCloseable {
   }
 
   /** Sends a request, and returns the body of its success. Deleting an absent object succeeds. */
-  JsonNode send(String method, String path, @Nullable JsonNode body)
+  JsonNode send(String method, String path, @Nullable Record body)
       throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create(configuration.serverUrl() + path))
@@ -82,23 +90,21 @@ final class VtnClient implements AutoCloseable {
                 method,
                 body == null
                     ? HttpRequest.BodyPublishers.noBody()
-                    : HttpRequest.BodyPublishers.ofString(body.toString()));
-    String usedToken = obtainToken("");
+                    : HttpRequest.BodyPublishers.ofString(Model.MAPPER.writeValueAsString(body)));
+    String usedHeader = obtainAuthorization("");
     HttpResponse<String> response =
-        sendWithBackoff(request.setHeader("Authorization", "Bearer " + usedToken));
+        sendWithBackoff(request.setHeader("Authorization", usedHeader));
     if (response.statusCode() == 401) {
       response =
-          sendWithBackoff(request.setHeader("Authorization", "Bearer " + obtainToken(usedToken)));
+          sendWithBackoff(request.setHeader("Authorization", obtainAuthorization(usedHeader)));
     }
     return method.equals("DELETE") && response.statusCode() == 404
-        ? MAPPER.missingNode()
+        ? Model.MAPPER.missingNode()
         : parseSuccess(response);
   }
 
-  static String getObjectPath(String collectionPath, JsonNode object) {
-    return collectionPath
-        + "/"
-        + URLEncoder.encode(object.path("id").asText(), StandardCharsets.UTF_8);
+  static String getObjectPath(String collectionPath, String id) {
+    return collectionPath + "/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
   }
 
   @Override
@@ -106,36 +112,39 @@ final class VtnClient implements AutoCloseable {
     httpClient.shutdownNow();
   }
 
-  private synchronized String obtainToken(String rejectedToken)
-      throws IOException, InterruptedException {
-    if (token.equals(rejectedToken) || System.nanoTime() - tokenExpiryNanos >= 0) {
-      JsonNode server =
-          parseSuccess(
-              sendWithBackoff(
-                  HttpRequest.newBuilder(URI.create(configuration.serverUrl() + "/auth/server"))));
-      String form =
-          encodeForm(
-              Map.of(
-                  "grant_type",
-                  "client_credentials",
-                  "client_id",
-                  configuration.clientId(),
-                  "client_secret",
-                  configuration.readClientSecret()));
-      JsonNode answer =
-          parseSuccess(
-              sendWithBackoff(
-                  HttpRequest.newBuilder(
-                          AdapterConfiguration.parseUrl(
-                              "tokenURL", server.path("tokenURL").asText()))
-                      .header("Content-Type", "application/x-www-form-urlencoded")
-                      .POST(HttpRequest.BodyPublishers.ofString(form))));
-      token = answer.path("access_token").asText();
-      tokenExpiryNanos =
-          System.nanoTime()
-              + TimeUnit.SECONDS.toNanos(answer.path("expires_in").asInt(3600)) / 10 * 9;
+  /** Returns the header with a token that has not expired, and differs from a rejected one. */
+  private synchronized String obtainAuthorization(String rejectedHeader) throws IOException, InterruptedException {
+    if (authorization.equals(rejectedHeader) || System.nanoTime() - tokenExpiryNanos >= 0) {
+      AccessToken token = requestToken();
+      authorization = token.toAuthorizationHeader();
+      long lifetimeSeconds = token.getLifetime() > 0 ? token.getLifetime() : DEFAULT_TOKEN_SECONDS;
+      tokenExpiryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(lifetimeSeconds) / 10 * 9;
     }
-    return token;
+    return authorization;
+  }
+
+  private AccessToken requestToken() throws IOException, InterruptedException {
+    JsonNode server = parseSuccess(sendWithBackoff(HttpRequest.newBuilder(URI.create(configuration.serverUrl() + "/auth/server"))));
+    URI url = AdapterConfiguration.parseUrl("tokenURL", Model.bind(server, Model.AuthServer.class).tokenURL());
+    HTTPRequest request =
+        new TokenRequest.Builder(
+                url,
+                new ClientSecretPost(new ClientID(configuration.clientId()), new Secret(configuration.readClientSecret())),
+                new ClientCredentialsGrant())
+            .build()
+            .toHTTPRequest();
+    // The library's own sender would not obey a 429.
+    HttpResponse<String> answer =
+        sendWithBackoff(
+            HttpRequest.newBuilder(url)
+                .header("Content-Type", request.getEntityContentType().getType())
+                .POST(HttpRequest.BodyPublishers.ofString(request.getBody())));
+    var _ = parseSuccess(answer);
+    try {
+      return AccessTokenResponse.parse(JSONObjectUtils.parse(answer.body())).getTokens().getAccessToken();
+    } catch (ParseException e) {
+      throw new IOException("POST " + url + " returned no valid token: " + e.getMessage(), e);
+    }
   }
 
   /** A 429 pauses all requests, because the server's limit applies to the client. */
@@ -196,7 +205,7 @@ final class VtnClient implements AutoCloseable {
               + ": "
               + body.substring(0, Math.min(body.length(), 300)));
     }
-    return MAPPER.readTree(response.body());
+    return Model.MAPPER.readTree(response.body());
   }
 
   private static String encodeForm(Map<String, String> parameters) {

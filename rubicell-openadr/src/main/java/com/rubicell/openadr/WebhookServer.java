@@ -1,83 +1,138 @@
 package com.rubicell.openadr;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.util.Objects;
-import java.util.function.Consumer;
+import io.vertx.core.http.HttpServerRequest;
+import java.nio.file.Files;
+import org.slf4j.Logger;
+import io.vertx.core.file.FileSystemOptions;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
+import io.vertx.core.Handler;
+import java.io.IOException;
+import io.vertx.core.http.HttpServerOptions;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import java.util.concurrent.CompletionException;
+import io.vertx.core.Vertx;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.security.MessageDigest;
+import io.vertx.core.VertxOptions;
 
-/** Serves the metrics at {@code /metrics}, and the webhook at every other path. */
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.KeyCertOptions;
+
+/** Serves the webhook and the metrics. They have separate ports, because only the first is public. */
 final class WebhookServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WebhookServer.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int IDLE_TIMEOUT_SECONDS = 120;
 
-  private final HttpServer server;
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(1)
+              .setUseDaemonThread(true)
+              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
   private final byte[] authorization;
-  private final Consumer<JsonNode> eventListener;
 
-  WebhookServer(
-      InetSocketAddress address,
-      String bearerToken,
-      Consumer<JsonNode> eventListener,
-      Supplier<String> metrics)
-      throws IOException {
+  WebhookServer(String bearerToken) {
     authorization = ("Bearer " + bearerToken).getBytes(StandardCharsets.UTF_8);
-    this.eventListener = eventListener;
-    try {
-      server = HttpServer.create(address, 0);
-    } catch (IOException e) {
-      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+  }
+
+  /** Returns once the port is open. The certificate and key are read again at each poll interval. */
+  void serveWebhook(AdapterConfiguration configuration, InetSocketAddress address, Consumer<Model.EventHeader> listener)
+      throws IOException {
+    var options = new HttpServerOptions().setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+    Optional<AdapterConfiguration.TlsFiles> tls = configuration.tlsFiles();
+    if (tls.isPresent()) {
+      options.setSsl(true).setKeyCertOptions(readKeyPair(tls.get()));
     }
-    server.setExecutor(Thread::startVirtualThread);
-    server.createContext("/metrics", exchange -> sendResponse(exchange, 200, metrics.get()));
-    server.createContext("/", this::handleCallback);
-    server.start();
+    HttpServer server = listen(address, options, request -> handleRequest(request, listener));
+    tls.ifPresent(files -> vertx.setPeriodic(configuration.pollInterval().toMillis(), _ -> renewCertificate(server, options, files)));
+  }
+
+  void serveMetrics(InetSocketAddress address, Supplier<String> metrics) throws IOException {
+    var _ = listen(address, new HttpServerOptions().setIdleTimeout(IDLE_TIMEOUT_SECONDS), request -> sendMetrics(request, metrics));
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    vertx.close();
   }
 
-  private void handleCallback(HttpExchange exchange) throws IOException {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-    Matcher echo = Pattern.compile("(?:^|&)echo=([^&]*)").matcher(query);
-    String credentials =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
-    if (exchange.getRequestMethod().equals("GET") && echo.find()) {
-      sendResponse(exchange, 200, URLDecoder.decode(echo.group(1), StandardCharsets.UTF_8));
-    } else if (!MessageDigest.isEqual(
-        authorization, credentials.getBytes(StandardCharsets.UTF_8))) {
-      sendResponse(exchange, 401, "the request needs the subscription's bearer token\n");
+  private HttpServer listen(InetSocketAddress address, HttpServerOptions options, Handler<HttpServerRequest> handler) throws IOException {
+    try {
+      return vertx
+          .createHttpServer(options)
+          .requestHandler(handler)
+          .listen(address.getPort(), address.getHostString())
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      throw new IOException("cannot listen on " + address + ": " + e.getCause(), e);
+    }
+  }
+
+  private static KeyCertOptions readKeyPair(AdapterConfiguration.TlsFiles files) throws IOException {
+    return new PemKeyCertOptions()
+        .setCertValue(Buffer.buffer(Files.readAllBytes(files.certificateFile())))
+        .setKeyValue(Buffer.buffer(Files.readAllBytes(files.keyFile())));
+  }
+
+  private static void renewCertificate(HttpServer server, HttpServerOptions options, AdapterConfiguration.TlsFiles files) {
+    Consumer<Throwable> failureLogger = cause -> LOG.warn("keeping the former certificate, because {} is invalid: {}", files, cause.toString());
+    try {
+      server.updateSSLOptions(options.getSslOptions().copy().setKeyCertOptions(readKeyPair(files))).onFailure(failureLogger::accept);
+    } catch (IOException e) {
+      failureLogger.accept(e);
+    }
+  }
+
+  private void handleRequest(HttpServerRequest request, Consumer<Model.EventHeader> listener) {
+    String credentials = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
+    if (request.method().equals(HttpMethod.GET) && request.getParam("echo") != null) {
+      sendResponse(request, 200, request.getParam("echo"));
+    } else if (!MessageDigest.isEqual(authorization, credentials.getBytes(StandardCharsets.UTF_8))) {
+      sendResponse(request, 401, "the request needs the subscription's bearer token\n");
     } else {
-      try {
-        eventListener.accept(
-            VtnClient.MAPPER
-                .readTree(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES))
-                .path("object"));
-        sendResponse(exchange, 200, "");
-      } catch (JacksonException _) {
-        sendResponse(exchange, 400, "the body must be JSON of at most 1 MiB\n");
-      }
+      Buffer body = Buffer.buffer();
+      request
+          .handler(
+              chunk -> {
+                if (body.length() <= MAX_BODY_BYTES) {
+                  body.appendBuffer(chunk);
+                }
+              })
+          .endHandler(_ -> handleNotification(request, body, listener));
     }
   }
 
-  private static void sendResponse(HttpExchange exchange, int status, String text)
-      throws IOException {
-    try (exchange) {
-      byte[] body = text.getBytes(StandardCharsets.UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
-      exchange.getResponseBody().write(body);
+  private static void handleNotification(HttpServerRequest request, Buffer body, Consumer<Model.EventHeader> listener) {
+    try {
+      byte[] bytes = body.getBytes(0, Math.min(body.length(), MAX_BODY_BYTES));
+      Optional.ofNullable(Model.MAPPER.readValue(bytes, Model.Notification.class)).map(Model.Notification::object).ifPresent(listener);
+      sendResponse(request, 200, "");
+    } catch (IOException _) {
+      sendResponse(request, 400, "the body must be a notification of at most 1 MiB\n");
     }
+  }
+
+  /** A scrape of hundreds of targets would delay the notifications. */
+  private void sendMetrics(HttpServerRequest request, Supplier<String> metrics) {
+    vertx.executeBlocking(metrics::get).onSuccess(text -> sendResponse(request, 200, text));
+  }
+
+  private static void sendResponse(HttpServerRequest request, int status, String text) {
+    request
+        .response()
+        .setStatusCode(status)
+        .putHeader("Content-Type", "text/plain; charset=utf-8")
+        .putHeader("X-Content-Type-Options", "nosniff")
+        .end(text);
   }
 }

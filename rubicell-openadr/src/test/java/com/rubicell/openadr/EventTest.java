@@ -84,6 +84,11 @@ class EventTest {
 
   @Test
   void refusesWhatItCannotFollow() {
+    assertEquals(
+        "the member '/priority' has the wrong type: \"low\"",
+        assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "'priority': 'low',", START, "PT1H", "[5]")).getMessage());
+    assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "", START, "PT1H", "[null]"));
+    assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "'reportDescriptors': [null],", START, "PT1H", "[5]"));
     String units =
         "'payloadDescriptors': [{'payloadType': 'DISPATCH_SETPOINT', 'units': 'PERCENT'}],";
     assertThrows(
@@ -111,11 +116,11 @@ class EventTest {
             event,
             "{'payloadType': 'STORAGE_MAX_CHARGE_POWER', 'historical': false, 'numIntervals': 2, 'frequency': 1, 'repeat': 2}"));
     assertThrows(
-        IllegalArgumentException.class, () -> formatReports(event, "{'payloadType': 'BASELINE'}"));
+        IllegalArgumentException.class, () -> formatReports(event, "{'payloadType': 'SIMPLE_LEVEL'}"));
   }
 
   private static List<String> formatReports(Event event, String descriptor) throws IOException {
-    return ReportRequest.parse(event, parseJson(descriptor)).stream()
+    return ReportRequest.parse(event, Model.bind(parseJson(descriptor), Model.ReportDescriptor.class)).stream()
         .map(
             request ->
                 getMinute(request.dueAt())
@@ -151,18 +156,17 @@ class EventTest {
                     "{'id': %d, 'payloads': [{'type': 'DISPATCH_SETPOINT', 'values': %s}]}"
                         .formatted(i, values[i]))
             .collect(Collectors.joining(","));
-    return Event.parse(
-        parseJson(
+    return Event.parse(Model.bind(parseJson(
             """
             {%s 'id': '%s', 'createdDateTime': '%s', 'modificationDateTime': '%s',
              'intervalPeriod': {'start': '%s', 'duration': '%s'}, 'intervals': [%s]}
             """
-                .formatted(members, id, NOW, NOW, start, duration, intervals)),
+                .formatted(members, id, NOW, NOW, start, duration, intervals)), Model.Event.class),
         List.of(Event.SETPOINT),
         NOW);
   }
 
   private static JsonNode parseJson(String text) throws IOException {
-    return VtnClient.MAPPER.readTree(text.replace('\'', '"'));
+    return Model.MAPPER.readTree(text.replace('\'', '"'));
   }
 }

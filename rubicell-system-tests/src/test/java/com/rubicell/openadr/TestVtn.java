@@ -1,5 +1,12 @@
 package com.rubicell.openadr;
 
+import javax.net.ssl.SSLContext;
+import java.util.Optional;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,31 +32,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** An OpenADR 3.1 server in memory, which refuses requests that lack what the contract requires. */
+/** An OpenADR 3.1 server in memory, which checks each request against the {@link Contract} if it has that. */
 public final class TestVtn implements AutoCloseable {
   public static final String CLIENT_SECRET = "s3cret&=";
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final Map<String, List<String>> REQUIRED_POINTERS =
-      Map.of(
-          "reports",
-          List.of(
-              "/eventID",
-              "/clientName",
-              "/resources/0/resourceName",
-              "/resources/0/intervals/0/id",
-              "/resources/0/intervals/0/payloads/0/type",
-              "/resources/0/intervals/0/payloads/0/values"),
-          "subscriptions",
-          List.of(
-              "/clientName",
-              "/objectOperations/0/objects",
-              "/objectOperations/0/operations",
-              "/objectOperations/0/callbackUrl"));
-
-  private final HttpServer server =
+  
+private final Optional<Contract> contract = Contract.findContract();
+private final List<String> violations = new ArrayList<>();
+private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-  private final HttpClient httpClient = HttpClient.newHttpClient();
+  private final HttpClient httpClient;
   private final Map<String, Map<String, ObjectNode>> collections = new HashMap<>();
   private int tokenNumber;
   private int objectCount;
@@ -58,7 +51,13 @@ public final class TestVtn implements AutoCloseable {
 
   private record Answer(int status, Object body) {}
 
-  public TestVtn() throws IOException {
+  public TestVtn() throws IOException, NoSuchAlgorithmException {
+    this(SSLContext.getDefault());
+  }
+
+  /** {@code webhookContext} must trust the subscribers' certificates. */
+  public TestVtn(SSLContext webhookContext) throws IOException {
+    httpClient = HttpClient.newBuilder().sslContext(webhookContext).build();
     server.createContext("/", this::handleRequest);
     server.start();
   }
@@ -77,7 +76,7 @@ public final class TestVtn implements AutoCloseable {
   /** Creates or replaces an event, whose JSON may use single quotes, and calls the webhooks. */
   public synchronized void putEvent(String id, String json) throws IOException {
     var event = (ObjectNode) MAPPER.readTree(json.replace('\'', '"'));
-    storeObject("events", id, event);
+    storeObject("events", id, event.put("objectType", "EVENT"));
     notifySubscribers(event);
   }
 
@@ -87,6 +86,17 @@ public final class TestVtn implements AutoCloseable {
 
   public synchronized List<ObjectNode> listObjects(String collection) {
     return List.copyOf(getCollection(collection).values());
+  }
+
+  public boolean hasContract() {
+    return contract.isPresent();
+  }
+
+  /** Skips the calling test without the contract. It covers the requests so far, and the events. */
+  public synchronized void assertContractIsKept() {
+    assumeTrue(contract.isPresent(), "shared/data/openadr-3.1 is absent");
+    listObjects("events").forEach(event -> violations.addAll(contract.orElseThrow().checkObject("event", event)));
+    assertEquals(List.of(), violations);
   }
 
   public synchronized void expireTokens() {
@@ -173,12 +183,20 @@ public final class TestVtn implements AutoCloseable {
                       "fleet",
                       "client_secret",
                       CLIENT_SECRET))
-          ? new Answer(200, Map.of("access_token", "t" + tokenNumber, "expires_in", 3600))
+          ? new Answer(200, Map.of("access_token", "t" + tokenNumber, "token_type", "Bearer", "expires_in", 3600))
           : new Answer(401, "invalid_client");
     }
     if (!("Bearer t" + tokenNumber)
         .equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
       return new Answer(401, "invalid token");
+    }
+    List<String> errors =
+        contract.isEmpty()
+            ? List.of()
+            : contract.get().checkRequest(exchange.getRequestMethod(), path, parseForm(Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")), MAPPER.readTree(body));
+    if (!errors.isEmpty()) {
+      violations.addAll(errors);
+      return new Answer(400, errors);
     }
     String[] parts = path.split("/", -1);
     return switch (exchange.getRequestMethod()) {
@@ -194,11 +212,6 @@ public final class TestVtn implements AutoCloseable {
   }
 
   private Answer writeObject(String collection, String id, ObjectNode object) {
-    for (String pointer : REQUIRED_POINTERS.getOrDefault(collection, List.of("/not-writable"))) {
-      if (object.at(pointer).isMissingNode()) {
-        return new Answer(400, pointer + " is required");
-      }
-    }
     if (collection.equals("reports")
         && !getCollection("events").containsKey(object.path("eventID").asText())) {
       return new Answer(409, "unknown eventID");
@@ -232,7 +245,7 @@ public final class TestVtn implements AutoCloseable {
 
   private static Map<String, String> parseForm(String text) {
     return Arrays.stream(text.split("&", -1))
-        .map(pair -> pair.split("=", 2))
+        .filter(pair -> !pair.isEmpty()).map(pair -> pair.split("=", 2))
         .collect(
             Collectors.toMap(
                 pair -> pair[0], pair -> URLDecoder.decode(pair[1], StandardCharsets.UTF_8)));

@@ -1,5 +1,12 @@
 package com.rubicell.system;
 
+import com.rubicell.security.Credentials;
+import com.rubicell.protocol.NodeRole;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.journal.JournalIds;
+
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -47,6 +54,9 @@ class OpenAdrTest {
   private static TestVtn server;
   private static OperatorClient operator;
   private static int webhookPort;
+private static int metricsPort;
+private static SSLContext tlsContext;
+private static String webhookKeys;
 
   @BeforeAll
   static void startProcesses() throws Exception {
@@ -68,13 +78,24 @@ class OpenAdrTest {
                     .filter(region -> region.exportWatts() > 0)
                     .count()
                 == REGION_IDS.size());
-    server = new TestVtn();
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      webhookPort = socket.getLocalPort();
+    Path nodeDirectory = site.cluster.getDirectory().getNodeDirectory(NodeId.of(NodeRole.API, 0));
+    tlsContext = Credentials.load(nodeDirectory).createJdkContext();
+    server = new TestVtn(tlsContext);
+    try (var first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      webhookPort = first.getLocalPort();
+      metricsPort = second.getLocalPort();
     }
-    startAdapter(
-        "listen = '127.0.0.1:%1$d'\nwebhook_url = 'http://127.0.0.1:%1$d/hook'\n"
-            .formatted(webhookPort));
+    webhookKeys =
+        """
+        listen = '127.0.0.1:%1$d'
+        webhook_url = 'https://127.0.0.1:%1$d/hook'
+        metrics_listen = '127.0.0.1:%2$d'
+        tls_certificate_file = '%3$s/certificate.pem'
+        tls_key_file = '%3$s/key.pem'
+        """
+            .formatted(webhookPort, metricsPort, nodeDirectory);
+    startAdapter(webhookKeys);
     startAdapter("");
     waitUntil("the webhook is subscribed", () -> server.listObjects("subscriptions").size() == 1);
   }
@@ -89,8 +110,15 @@ class OpenAdrTest {
     }
   }
 
+  @AfterEach
+  void checkContract() {
+    if (server.hasContract()) {
+      server.assertContractIsKept();
+    }
+  }
+
   @Test
-  void followsCreationPriorityChangeAndDeletionThroughAKill() throws Exception {
+  void followsCreationPriorityChangeAndDeletionThroughKills() throws Exception {
     Instant start = Instant.now().plusSeconds(3600).truncatedTo(ChronoUnit.SECONDS);
     putSetpoint("low", "north", 5, start, 1800, "-2");
     waitForSchedule("north", start, "0-1800 2000");
@@ -104,11 +132,17 @@ class OpenAdrTest {
     startAdapter("");
     waitForSchedule(
         "north", start, "0-600 2000", "600-900 3000", "900-1200 2000", "1200-1800 2000");
+    ADAPTERS.getFirst().destroyForcibly().waitFor();
+    NodeId leader = site.cluster.findLeader(JournalIds.DISPATCH);
+    site.cluster.killNode(leader);
     server.deleteEvent("high");
     waitForSchedule(
         "north", start, "0-600 2000", "600-900 2000", "900-1200 2000", "1200-1800 2000");
+    site.cluster.startNode(leader);
+    startAdapter(webhookKeys);
     server.deleteEvent("low");
     waitForSchedule("north", start);
+    waitUntil("the restarted instance listens", () -> Files.readString(directory.resolve("openadr-3.log")).contains("following"));
   }
 
   @Test
@@ -136,10 +170,10 @@ class OpenAdrTest {
     assertEquals("overridden", waitForReport("active").findValue("values").get(0).asText());
     waitUntil(
         "the metric counts both refusals",
-        () -> fetchText("/metrics").contains("rubicell_openadr_refusals{target=\"south\"} 2.0"));
+        () -> fetchText("http", metricsPort, "/metrics").contains("rubicell_openadr_refusals{target=\"south\"} 2.0"));
     assertEquals(List.of(), operator.fetchSchedule("south"));
-    assertEquals("a b", fetchText("/hook?echo=a+b"));
-    assertTrue(fetchText("/hook").contains("bearer token"));
+    assertEquals("a b", fetchText("https", webhookPort, "/hook?echo=a+b"));
+    assertTrue(fetchText("https", webhookPort, "/hook").contains("bearer token"));
   }
 
   @Test
@@ -149,7 +183,7 @@ class OpenAdrTest {
     putEvent(
         "metered",
         "east",
-        "'reportDescriptors': [{'payloadType': 'USAGE'}]",
+        "'reportDescriptors': [{'payloadType': 'USAGE'}, {'payloadType': 'BASELINE', 'units': 'KWH'}]",
         start,
         8,
         "DISPATCH_SETPOINT",
@@ -164,25 +198,33 @@ class OpenAdrTest {
         "0");
     assertEquals(5, waitForReport("offer").findValue("values").get(0).asDouble(), 0.1);
 
-    JsonNode payloads = waitForReport("metered").findValue("payloads");
-    // A late reading revises a statement, so the report lies between the first and last revisions.
-    Map<Long, List<Long>> joulesByPeriod = new HashMap<>();
-    for (StatementSummary summary : site.statements.listStatements(firstPeriod, firstPeriod + 3)) {
-      JsonNode statement =
-          new ObjectMapper()
-              .readTree(site.statements.getStatement(summary.period(), summary.revision()));
-      assertEquals("east", statement.at("/regions/0/region_id").asText());
-      joulesByPeriod
-          .computeIfAbsent(summary.period(), _ -> new ArrayList<>())
-          .add(statement.at("/regions/0/energy/metered_j").asLong());
-    }
-    long reportedJoules = Math.round(payloads.at("/0/values/0").asDouble() * -3_600_000);
-    assertTrue(
-        reportedJoules >= joulesByPeriod.values().stream().mapToLong(List::getFirst).sum(),
-        payloads + " " + joulesByPeriod);
-    assertTrue(
-        reportedJoules <= joulesByPeriod.values().stream().mapToLong(List::getLast).sum(),
-        payloads + " " + joulesByPeriod);
+    waitForSettledReport("usage", "/energy/metered_j", firstPeriod);
+    waitForSettledReport("baseline", "/assessment/baseline_j", firstPeriod);
+    
+    Instant halfHour = operator.fetchDeclarations(List.of("west")).get(4).startAt();
+    putEvent("forecast", "west", "'reportDescriptors': [{'payloadType': 'BASELINE', 'historical': false}]", halfHour, 1800, "DISPATCH_SETPOINT", "0");
+    assertEquals("OK", waitForReport("forecast").findValues("values").getLast().get(0).asText());
+  }
+
+  /** A late reading revises a statement, and then the report. */
+  private static void waitForSettledReport(String type, String pointer, long firstPeriod) throws Exception {
+    waitUntil(
+        "the " + type + " report equals the latest statements",
+        () -> {
+          Map<Long, Long> joulesByPeriod = new HashMap<>();
+          for (StatementSummary summary : site.statements.listStatements(firstPeriod, firstPeriod + 3)) {
+            JsonNode region = new ObjectMapper().readTree(site.statements.getStatement(summary.period(), summary.revision())).at("/regions/0");
+            assertEquals("east", region.path("region_id").asText());
+            joulesByPeriod.put(summary.period(), region.at(pointer).asLong());
+          }
+          return server.listObjects("reports").stream()
+              .filter(report -> report.path("eventID").asText().equals("metered") && report.path("reportName").asText().startsWith(type))
+              .map(report -> report.findValue("values").get(0))
+              .filter(JsonNode::isNumber)
+              .map(value -> Math.round(value.asDouble() * -3_600_000))
+              .toList()
+              .equals(List.of(joulesByPeriod.values().stream().mapToLong(Long::longValue).sum()));
+        });
   }
 
   @Test
@@ -290,11 +332,11 @@ class OpenAdrTest {
                 .map(List::getFirst));
   }
 
-  private static String fetchText(String path) throws IOException, InterruptedException {
-    try (var client = HttpClient.newHttpClient()) {
+  private static String fetchText(String scheme, int port, String path) throws IOException, InterruptedException {
+    try (var client = HttpClient.newBuilder().sslContext(tlsContext).build()) {
       return client
           .send(
-              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + webhookPort + path)).build(),
+              HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + port + path)).build(),
               HttpResponse.BodyHandlers.ofString())
           .body();
     }

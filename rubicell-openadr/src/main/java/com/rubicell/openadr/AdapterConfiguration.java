@@ -33,7 +33,9 @@ public record AdapterConfiguration(
     Path clientSecretFile,
     Duration pollInterval,
     Optional<InetSocketAddress> listenAddress,
-    Optional<URI> webhookUrl, Optional<TlsFiles> tlsFiles, Optional<InetSocketAddress> metricsAddress,
+    Optional<URI> webhookUrl,
+    Optional<TlsFiles> tlsFiles,
+    Optional<InetSocketAddress> metricsAddress,
     Map<String, BigDecimal> pricesByProgramId,
     List<Target> targets) {
   /** An OpenADR target, and the region or zone that it stands for. */
@@ -89,7 +91,11 @@ public record AdapterConfiguration(
         "client_secret_file",
         "poll_interval_s",
         "listen",
-        "webhook_url", "tls_certificate_file", "tls_key_file", "metrics_listen", "program",
+        "webhook_url",
+        "tls_certificate_file",
+        "tls_key_file",
+        "metrics_listen",
+        "program",
         "target");
     JsonNode pollSeconds = root.path("poll_interval_s");
     if (!pollSeconds.isMissingNode()
@@ -102,12 +108,19 @@ public record AdapterConfiguration(
     }
     Optional<TlsFiles> tlsFiles =
         root.has("tls_certificate_file") || root.has("tls_key_file")
-            ? Optional.of(new TlsFiles(getPath(root, "tls_certificate_file", file), getPath(root, "tls_key_file", file)))
+            ? Optional.of(
+                new TlsFiles(
+                    getPath(root, "tls_certificate_file", file),
+                    getPath(root, "tls_key_file", file)))
             : Optional.empty();
     Optional<InetSocketAddress> listenAddress = findAddress(root, "listen");
-    if (tlsFiles.isEmpty() && listenAddress.filter(address -> address.isUnresolved() || !address.getAddress().isLoopbackAddress()).isPresent()) {
+    if (tlsFiles.isEmpty()
+        && listenAddress
+            .filter(address -> address.isUnresolved() || !address.getAddress().isLoopbackAddress())
+            .isPresent()) {
       throw new IllegalArgumentException(
-          "listen needs tls_certificate_file and tls_key_file unless it is a loopback address, but was " + root.get("listen"));
+          "listen needs tls_certificate_file and tls_key_file unless it is a loopback address, but was "
+              + root.get("listen"));
     }
     return new AdapterConfiguration(
         parseUrl("server_url", getText(root, "server_url").replaceAll("/+$", "")),
@@ -118,7 +131,9 @@ public record AdapterConfiguration(
         listenAddress,
         Optional.ofNullable(root.get("webhook_url"))
             .map(value -> parseUrl("webhook_url", value.asText())),
-        tlsFiles, findAddress(root, "metrics_listen"), parsePrices(root),
+        tlsFiles,
+        findAddress(root, "metrics_listen"),
+        parsePrices(root),
         parseTargets(root));
   }
 

@@ -1,7 +1,5 @@
 package com.rubicell.openadr;
 
-import java.util.Objects;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -16,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -77,7 +76,10 @@ record Event(
       }
       var event =
           new Event(
-              message.id(), message.programID(), Objects.requireNonNullElse(message.priority(), Long.MAX_VALUE),createdAt,
+              message.id(),
+              message.programID(),
+              Objects.requireNonNullElse(message.priority(), Long.MAX_VALUE),
+              createdAt,
               intervals,
               end,
               message.reportDescriptors());
@@ -158,19 +160,23 @@ record Event(
     Instant previousEnd = null;
     for (Model.Interval element : message.intervals()) {
       var period = Objects.requireNonNullElse(element.intervalPeriod(), Model.IntervalPeriod.EMPTY);
-      String startText = (!period.start().isEmpty() || previousEnd != null ? period : defaults).start();
+      String startText =
+          (!period.start().isEmpty() || previousEnd != null ? period : defaults).start();
       String durationText = (period.duration().isEmpty() ? defaults : period).duration();
       if ((previousEnd == null && startText.isEmpty()) || durationText.isEmpty()) {
-        throw new IllegalArgumentException("interval " + element.id() + " needs an intervalPeriod with start and duration");
+        throw new IllegalArgumentException(
+            "interval " + element.id() + " needs an intervalPeriod with start and duration");
       }
       Instant start =
           previousEnd != null && (startText.isEmpty() || isImmediate(startText))
               ? previousEnd
-              : parseTime(isImmediate(startText) ? message.modificationDateTime() : startText).plus(shift);
+              : parseTime(isImmediate(startText) ? message.modificationDateTime() : startText)
+                  .plus(shift);
       previousEnd = addDuration(start, durationText);
       var range = new TimeRange(start, previousEnd);
       if (!range.isEmpty()) {
-        intervals.add(new Interval(element.id(), range, parseValues(message, element, payloadTypes)));
+        intervals.add(
+            new Interval(element.id(), range, parseValues(message, element, payloadTypes)));
       }
     }
     intervals.sort(Comparator.comparing(interval -> interval.range.start()));
@@ -183,26 +189,38 @@ record Event(
     return intervals;
   }
 
-  private static Map<String, List<Long>> parseValues(Model.Event event, Model.Interval interval, List<String> payloadTypes) {
+  private static Map<String, List<Long>> parseValues(
+      Model.Event event, Model.Interval interval, List<String> payloadTypes) {
     Map<String, List<Long>> wattsByType = new HashMap<>();
     for (Model.Payload payload : interval.payloads()) {
       String type = payload.type();
       if (payloadTypes.contains(type)) {
         requireKilowatts(event, type);
-        wattsByType.put(type, payload.values().stream().map(value -> parseWatts(type, Model.MAPPER.valueToTree(value))).toList());
+        wattsByType.put(
+            type,
+            payload.values().stream()
+                .map(value -> parseWatts(type, Model.MAPPER.valueToTree(value)))
+                .toList());
       }
     }
     if (wattsByType.isEmpty() && !interval.payloads().isEmpty()) {
       throw new IllegalArgumentException(
-          "interval " + interval.id() + " needs a payload of " + payloadTypes + ", but has " + interval.payloads().stream().map(Model.Payload::type).toList());
+          "interval "
+              + interval.id()
+              + " needs a payload of "
+              + payloadTypes
+              + ", but has "
+              + interval.payloads().stream().map(Model.Payload::type).toList());
     }
     return wattsByType;
   }
 
   private static void requireKilowatts(Model.Event event, String type) {
     for (Model.PayloadDescriptor descriptor : event.payloadDescriptors()) {
-      if (descriptor.payloadType().equals(type) && !List.of("", "KW").contains(descriptor.units())) {
-        throw new IllegalArgumentException("the units of " + type + " must be KW, but were '" + descriptor.units() + "'");
+      if (descriptor.payloadType().equals(type)
+          && !List.of("", "KW").contains(descriptor.units())) {
+        throw new IllegalArgumentException(
+            "the units of " + type + " must be KW, but were '" + descriptor.units() + "'");
       }
     }
   }
@@ -224,7 +242,8 @@ record Event(
 
   /** Derives the shift from the event's id, so that every instance computes the same one. */
   private static Duration computeStartShift(String id, String maxShift) {
-    long maxSeconds = maxShift.isEmpty() ? 0 : addDuration(Instant.EPOCH, maxShift).getEpochSecond();
+    long maxSeconds =
+        maxShift.isEmpty() ? 0 : addDuration(Instant.EPOCH, maxShift).getEpochSecond();
     long hash = Long.parseLong(Ids.computeHash(id).substring(0, 12), 16);
     return Duration.ofSeconds(hash % (2 * maxSeconds + 1) - maxSeconds);
   }

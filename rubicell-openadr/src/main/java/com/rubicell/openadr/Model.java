@@ -1,21 +1,20 @@
 package com.rubicell.openadr;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import com.rubicell.model.dispatch.Fields;
-import java.util.List;
-import java.util.Objects;
-import com.fasterxml.jackson.databind.ObjectMapper;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.rubicell.model.dispatch.Fields;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of OpenADR 3.1's objects that this client uses, under the contract's names. An absent
@@ -25,11 +24,21 @@ final class Model {
   static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-          .withConfigOverride(List.class, override -> override.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY, Nulls.FAIL)))
-          .withConfigOverride(String.class, override -> override.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
-          .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
+          .withConfigOverride(
+              List.class,
+              override ->
+                  override.setSetterInfo(
+                      JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY, Nulls.FAIL)))
+          .withConfigOverride(
+              String.class,
+              override -> override.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(
+                  JsonInclude.Include.NON_EMPTY, JsonInclude.Include.ALWAYS))
           .build();
 
   /** What an event is filed under, which can be read even if the rest is invalid. */
@@ -82,9 +91,11 @@ final class Model {
 
   record Resource(String resourceName, List<Interval> intervals) {}
 
-  record Subscription(String id, String clientName, List<String> targets, List<ObjectOperation> objectOperations) {}
+  record Subscription(
+      String id, String clientName, List<String> targets, List<ObjectOperation> objectOperations) {}
 
-  record ObjectOperation(List<String> objects, List<String> operations, String callbackUrl, String bearerToken) {}
+  record ObjectOperation(
+      List<String> objects, List<String> operations, String callbackUrl, String bearerToken) {}
 
   record AuthServer(String tokenURL) {}
 
@@ -98,11 +109,17 @@ final class Model {
       String pointer =
           e instanceof JsonMappingException failure
               ? failure.getPath().stream()
-                  .map(step -> "/" + Objects.requireNonNullElse(step.getFieldName(), step.getIndex()))
+                  .map(
+                      step ->
+                          "/" + Objects.requireNonNullElse(step.getFieldName(), step.getIndex()))
                   .collect(Collectors.joining())
               : "";
       throw new IllegalArgumentException(
-          "the member '" + pointer + "' has the wrong type: " + Fields.abbreviateText(json.at(pointer).toString()), e);
+          "the member '"
+              + pointer
+              + "' has the wrong type: "
+              + Fields.abbreviateText(json.at(pointer).toString()),
+          e);
     }
   }
 }

@@ -1,24 +1,21 @@
 package com.rubicell.openadr;
 
-import java.util.stream.IntStream;
-import java.time.Duration;
-import io.micrometer.core.instrument.Timer;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.RestrictionClient;
 import com.rubicell.client.statement.StatementClient;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +45,12 @@ public final class OpenAdrAdapter implements AutoCloseable {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Timer acknowledgementTimer =
         Timer.builder("rubicell.openadr.acknowledgement")
-            .description("From a notification's arrival until the cluster has accepted its first change.")
-            .serviceLevelObjectives(IntStream.of(5, 10, 15, 20, 25, 30, 40, 50, 60, 80, 100, 150, 250, 500, 1000, 5000).mapToObj(Duration::ofMillis).toArray(Duration[]::new))
+            .description(
+                "From a notification's arrival until the cluster has accepted its first change.")
+            .serviceLevelObjectives(
+                IntStream.of(5, 10, 15, 20, 25, 30, 40, 50, 60, 80, 100, 150, 250, 500, 1000, 5000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
             .register(registry);
     List<TargetWorker> workers = new ArrayList<>();
     for (AdapterConfiguration.Target target : configuration.targets()) {
@@ -60,13 +61,20 @@ public final class OpenAdrAdapter implements AutoCloseable {
               : new RegionReconciler(configuration, operatorClient, target.id());
       workers.add(
           new TargetWorker(
-              configuration, target, server, reconciler, acknowledgementTimer,
+              configuration,
+              target,
+              server,
+              reconciler,
+              acknowledgementTimer,
               new Reporter(server, measurements, configuration.clientName(), target)));
       workers.getLast().registerMetrics(registry);
     }
     webhookServer = new WebhookServer(bearerToken);
     if (configuration.listenAddress().isPresent()) {
-      webhookServer.serveWebhook(configuration, configuration.listenAddress().get(), event -> workers.forEach(worker -> worker.handleNotification(event)));
+      webhookServer.serveWebhook(
+          configuration,
+          configuration.listenAddress().get(),
+          event -> workers.forEach(worker -> worker.handleNotification(event)));
     }
     if (configuration.metricsAddress().isPresent()) {
       webhookServer.serveMetrics(configuration.metricsAddress().get(), registry::scrape);
@@ -102,7 +110,12 @@ public final class OpenAdrAdapter implements AutoCloseable {
             "",
             configuration.clientName(),
             configuration.targets().stream().map(AdapterConfiguration.Target::name).toList(),
-            List.of(new Model.ObjectOperation(List.of("EVENT"), List.of("CREATE", "UPDATE", "DELETE"), url.toString(), bearerToken)));
+            List.of(
+                new Model.ObjectOperation(
+                    List.of("EVENT"),
+                    List.of("CREATE", "UPDATE", "DELETE"),
+                    url.toString(),
+                    bearerToken)));
     boolean isWritten = false;
     try {
       while (true) {
@@ -112,14 +125,20 @@ public final class OpenAdrAdapter implements AutoCloseable {
                   .listObjects("/subscriptions", Map.of("clientName", configuration.clientName()))
                   .stream()
                   .map(json -> Model.bind(json, Model.Subscription.class))
-                  .filter(each -> each.objectOperations().stream().anyMatch(operation -> operation.callbackUrl().equals(url.toString())))
+                  .filter(
+                      each ->
+                          each.objectOperations().stream()
+                              .anyMatch(
+                                  operation -> operation.callbackUrl().equals(url.toString())))
                   .findFirst();
           if (existing.isEmpty()) {
             server.send("POST", "/subscriptions", subscription);
             LOG.info("subscribed {}", url);
           } else if (!isWritten) {
             server.send(
-                "PUT", VtnClient.getObjectPath("/subscriptions", existing.get().id()), subscription);
+                "PUT",
+                VtnClient.getObjectPath("/subscriptions", existing.get().id()),
+                subscription);
           }
           isWritten = true;
         } catch (IOException | IllegalArgumentException e) {

@@ -16,5 +16,6 @@ interface Reconciler {
    * source}, so that it never undoes what another instance did for a newer version of the events.
    * {@code acceptanceListener} runs after each change that the cluster accepts.
    */
-  List<Refusal> reconcile(EventSource source, Runnable acceptanceListener) throws IOException, InterruptedException;
+  List<Refusal> reconcile(EventSource source, Runnable acceptanceListener)
+      throws IOException, InterruptedException;
 }

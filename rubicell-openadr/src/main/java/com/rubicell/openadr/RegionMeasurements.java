@@ -1,24 +1,23 @@
 package com.rubicell.openadr;
 
-import java.math.RoundingMode;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.LinkedHashMap;
+import com.rubicell.client.operator.Declaration;
 import com.rubicell.client.operator.OperatorClient;
-import java.util.OptionalLong;
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.model.statement.StatementSummary;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.time.Instant;
-import java.util.List;
+import java.math.RoundingMode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import com.rubicell.model.statement.StatementSummary;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-
-import com.rubicell.client.operator.Declaration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** Reads the values of reports from a cluster. Thread-safe. */
 final class RegionMeasurements {
@@ -38,7 +37,11 @@ final class RegionMeasurements {
   }
 
   /** Export is positive. The baseline is empty unless it covers the whole period. */
-  private record RegionEnergy(long meteredJoules, OptionalLong baselineJoules, long countedReadings, long expectedReadings) {
+  private record RegionEnergy(
+      long meteredJoules,
+      OptionalLong baselineJoules,
+      long countedReadings,
+      long expectedReadings) {
     static final RegionEnergy NONE = new RegionEnergy(0, OptionalLong.empty(), 0, 0);
   }
 
@@ -49,13 +52,17 @@ final class RegionMeasurements {
     this.statements = statements;
   }
 
-  /** Returns a value for each interval, or empty while a statement that it needs is not published. */
-  Optional<List<Measurement>> fetchMeasurements(String regionId, ReportRequest request) throws IOException {
+  /**
+   * Returns a value for each interval, or empty while a statement that it needs is not published.
+   */
+  Optional<List<Measurement>> fetchMeasurements(String regionId, ReportRequest request)
+      throws IOException {
     String lastTime = request.intervals().getLast().range().end().minusMillis(1).toString();
     if (request.isHistorical() && statements.listStatements(lastTime, lastTime).isEmpty()) {
       return Optional.empty();
     }
-    List<Declaration> declarations = request.isHistorical() ? List.of() : operator.fetchDeclarations(List.of(regionId));
+    List<Declaration> declarations =
+        request.isHistorical() ? List.of() : operator.fetchDeclarations(List.of(regionId));
     List<Measurement> measurements = new ArrayList<>();
     for (Event.Interval interval : request.intervals()) {
       TimeRange range = interval.range();
@@ -70,7 +77,8 @@ final class RegionMeasurements {
     return Optional.of(measurements);
   }
 
-  private static Measurement computeBaseline(List<Declaration> declarations, ReportRequest request, TimeRange range) {
+  private static Measurement computeBaseline(
+      List<Declaration> declarations, ReportRequest request, TimeRange range) {
     long joules = 0;
     Duration coveredDuration = Duration.ZERO;
     boolean isEstimated = false;
@@ -82,15 +90,20 @@ final class RegionMeasurements {
         isEstimated |= !overlap.equals(getRange(declaration));
       }
     }
-    return coveredDuration.equals(range.getDuration()) ? createConsumption(joules, request, range, isEstimated) : Measurement.MISSING;
+    return coveredDuration.equals(range.getDuration())
+        ? createConsumption(joules, request, range, isEstimated)
+        : Measurement.MISSING;
   }
 
   /** A declaration saves a query, which would project every region. */
-  private Measurement fetchCapacity(String regionId, ReportRequest request, TimeRange range, List<Declaration> declarations) throws IOException {
+  private Measurement fetchCapacity(
+      String regionId, ReportRequest request, TimeRange range, List<Declaration> declarations)
+      throws IOException {
     boolean isExport = request.payloadType().equals(ReportRequest.DISCHARGE_POWER);
     for (Declaration declaration : declarations) {
       if (getRange(declaration).equals(range)) {
-        return createPower(isExport ? declaration.exportLimitWatts() : declaration.importLimitWatts());
+        return createPower(
+            isExport ? declaration.exportLimitWatts() : declaration.importLimitWatts());
       }
     }
     Instant now = Instant.now();
@@ -108,9 +121,12 @@ final class RegionMeasurements {
         .orElse(Measurement.MISSING);
   }
 
-  private Measurement fetchSettledEnergy(String regionId, ReportRequest request, TimeRange range) throws IOException {
+  private Measurement fetchSettledEnergy(String regionId, ReportRequest request, TimeRange range)
+      throws IOException {
     Map<Long, Integer> revisionsByPeriod = new TreeMap<>();
-    for (StatementSummary summary : statements.listStatements(range.start().toString(), range.end().minusMillis(1).toString())) {
+    for (StatementSummary summary :
+        statements.listStatements(
+            range.start().toString(), range.end().minusMillis(1).toString())) {
       revisionsByPeriod.merge(summary.period(), summary.revision(), Math::max);
     }
     boolean isBaseline = request.payloadType().equals(ReportRequest.BASELINE);
@@ -121,7 +137,8 @@ final class RegionMeasurements {
     for (var revision : revisionsByPeriod.entrySet()) {
       PeriodEnergy period = fetchPeriod(revision.getKey(), revision.getValue());
       RegionEnergy region = period.energyByRegionId().getOrDefault(regionId, RegionEnergy.NONE);
-      if (!period.range().start().equals(coveredUntil) || (isBaseline && region.baselineJoules().isEmpty())) {
+      if (!period.range().start().equals(coveredUntil)
+          || (isBaseline && region.baselineJoules().isEmpty())) {
         return Measurement.MISSING;
       }
       coveredUntil = period.range().end();
@@ -130,7 +147,8 @@ final class RegionMeasurements {
       expectedReadings += region.expectedReadings();
     }
     return coveredUntil.equals(range.end()) && (isBaseline || countedReadings > 0)
-        ? createConsumption(joules, request, range, !isBaseline && countedReadings < expectedReadings)
+        ? createConsumption(
+            joules, request, range, !isBaseline && countedReadings < expectedReadings)
         : Measurement.MISSING;
   }
 
@@ -153,12 +171,16 @@ final class RegionMeasurements {
     Map<String, RegionEnergy> energyByRegionId = new HashMap<>();
     for (JsonNode region : statement.path("regions")) {
       JsonNode assessment = region.path("assessment");
-      boolean hasBaseline = assessment.has("measured_baseline") || assessment.path("seconds_with_imported_baseline").asLong() == seconds;
+      boolean hasBaseline =
+          assessment.has("measured_baseline")
+              || assessment.path("seconds_with_imported_baseline").asLong() == seconds;
       energyByRegionId.put(
           region.path("region_id").asText(),
           new RegionEnergy(
               region.path("energy").path("metered_j").asLong(),
-              hasBaseline ? OptionalLong.of(assessment.path("baseline_j").asLong()) : OptionalLong.empty(),
+              hasBaseline
+                  ? OptionalLong.of(assessment.path("baseline_j").asLong())
+                  : OptionalLong.empty(),
               region.path("readings_counted").asLong(),
               region.path("readings_expected").asLong()));
     }
@@ -173,10 +195,15 @@ final class RegionMeasurements {
     return new Measurement(Optional.of(BigDecimal.valueOf(watts, 3)), "OK");
   }
 
-  private static Measurement createConsumption(long exportedJoules, ReportRequest request, TimeRange range, boolean isEstimated) {
+  private static Measurement createConsumption(
+      long exportedJoules, ReportRequest request, TimeRange range, boolean isEstimated) {
     // Joules per millisecond are kilowatts.
-    BigDecimal divisor = request.units().equals("KWH") ? JOULES_PER_KILOWATT_HOUR : BigDecimal.valueOf(range.getDuration().toMillis());
+    BigDecimal divisor =
+        request.units().equals("KWH")
+            ? JOULES_PER_KILOWATT_HOUR
+            : BigDecimal.valueOf(range.getDuration().toMillis());
     return new Measurement(
-        Optional.of(BigDecimal.valueOf(-exportedJoules).divide(divisor, 7, RoundingMode.HALF_EVEN)), isEstimated ? "ESTIMATED" : "OK");
+        Optional.of(BigDecimal.valueOf(-exportedJoules).divide(divisor, 7, RoundingMode.HALF_EVEN)),
+        isEstimated ? "ESTIMATED" : "OK");
   }
 }

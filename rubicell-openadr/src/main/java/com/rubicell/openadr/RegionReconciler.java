@@ -53,7 +53,8 @@ final class RegionReconciler implements Reconciler {
   }
 
   @Override
-  public List<Refusal> reconcile(EventSource source, Runnable acceptanceListener) throws IOException, InterruptedException {
+  public List<Refusal> reconcile(EventSource source, Runnable acceptanceListener)
+      throws IOException, InterruptedException {
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       List<ScheduledSpan> spans = client.fetchSchedule(regionId);
       List<Event> events = source.fetchEvents();
@@ -79,7 +80,8 @@ final class RegionReconciler implements Reconciler {
             .toList();
       }
       for (String id : plan.cancelledIds()) {
-        cancelInstruction(id, acceptanceListener); }
+        cancelInstruction(id, acceptanceListener);
+      }
       for (Segment segment : bookings) {
         bookSegment(segment, acceptanceListener);
       }
@@ -98,7 +100,8 @@ final class RegionReconciler implements Reconciler {
         .toList();
   }
 
-  private void bookSegment(Segment segment, Runnable acceptanceListener) throws IOException, InterruptedException {
+  private void bookSegment(Segment segment, Runnable acceptanceListener)
+      throws IOException, InterruptedException {
     String idPrefix = getIdPrefix(segment);
     for (int number = 0; !refusalsByIdPrefix.containsKey(idPrefix); number++) {
       String id = idPrefix + number;
@@ -107,7 +110,7 @@ final class RegionReconciler implements Reconciler {
         InstructionResult result = submitBooking(id, segment);
         if (result.status() == InstructionResult.Status.ACCEPTED) {
           acceptanceListener.run();
-LOG.info(
+          LOG.info(
               "event {}: booked {} W in {} from {} to {} as {}",
               segment.eventId(),
               segment.watts(),
@@ -187,13 +190,14 @@ LOG.info(
   }
 
   /** Two instances may both cancel an instruction. The second cancellation displaces nothing. */
-  private void cancelInstruction(String id, Runnable acceptanceListener) throws IOException, InterruptedException {
+  private void cancelInstruction(String id, Runnable acceptanceListener)
+      throws IOException, InterruptedException {
     String cancellationId = clientIdPrefix + "cancel-" + Ids.computeHash(UUID.randomUUID());
     InstructionResult result =
         submitInOrder(issuedAt -> client.cancelInstruction(id, cancellationId, issuedAt));
     if (result.status() == InstructionResult.Status.ACCEPTED) {
       acceptanceListener.run();
-LOG.info("cancelled {} in {}", id, regionId);
+      LOG.info("cancelled {} in {}", id, regionId);
     } else if (!result.getReason().equals("out_of_order")) {
       throw new IOException("the cancellation of " + id + " was not accepted: " + result.body());
     }

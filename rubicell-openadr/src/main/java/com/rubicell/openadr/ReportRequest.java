@@ -1,19 +1,23 @@
 package com.rubicell.openadr;
 
-import java.util.Objects;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** One report that an event's descriptor asks for. */
 record ReportRequest(
-    String payloadType, String units, boolean isHistorical, boolean isAggregate, Instant dueAt, List<Event.Interval> intervals) {
+    String payloadType,
+    String units,
+    boolean isHistorical,
+    boolean isAggregate,
+    Instant dueAt,
+    List<Event.Interval> intervals) {
   static final String BASELINE = "BASELINE";
   static final String DISCHARGE_POWER = "STORAGE_MAX_DISCHARGE_POWER";
   private static final List<String> HISTORICAL_TYPES = List.of("USAGE", "DEMAND", BASELINE);
-  private static final List<String> FORECAST_TYPES = List.of(DISCHARGE_POWER, "STORAGE_MAX_CHARGE_POWER", BASELINE);
+  private static final List<String> FORECAST_TYPES =
+      List.of(DISCHARGE_POWER, "STORAGE_MAX_CHARGE_POWER", BASELINE);
 
   /**
    * Returns the reports of {@code descriptor}.
@@ -34,10 +38,18 @@ record ReportRequest(
               + type
               + "'");
     }
-    List<String> supportedUnits = type.equals(BASELINE) ? List.of("KW", "KWH") : List.of(type.equals("USAGE") ? "KWH" : "KW");
+    List<String> supportedUnits =
+        type.equals(BASELINE) ? List.of("KW", "KWH") : List.of(type.equals("USAGE") ? "KWH" : "KW");
     String units = descriptor.units().isEmpty() ? supportedUnits.getFirst() : descriptor.units();
     if (!supportedUnits.contains(units)) {
-      throw new IllegalArgumentException("the units of " + type + " must be " + String.join(" or ", supportedUnits) + ", but were '" + units + "'");
+      throw new IllegalArgumentException(
+          "the units of "
+              + type
+              + " must be "
+              + String.join(" or ", supportedUnits)
+              + ", but were '"
+              + units
+              + "'");
     }
     List<Event.Interval> intervals = event.intervals();
     int size = intervals.size();

@@ -1,16 +1,11 @@
 package com.rubicell.openadr;
 
-import java.util.ArrayList;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,7 +63,10 @@ final class Reporter {
                     .map(range -> range.start() + "/" + range.end())
                     .orElse(refusal.detail()),
                 refusal.reason());
-    if (findSentReport(refusal.eventId(), name).isPresent()) { return; } LOG.warn(
+    if (findSentReport(refusal.eventId(), name).isPresent()) {
+      return;
+    }
+    LOG.warn(
         "event {} is refused for target {}: {}: {}",
         refusal.eventId(),
         target.name(),
@@ -80,7 +78,13 @@ final class Reporter {
             refusal.eventId(),
             name,
             List.of(createDescriptor(REFUSAL_TYPE, "")),
-            new Model.Resource(target.name(), List.of(new Model.Interval(0, refusal.range().map(Reporter::createPeriod).orElse(null), List.of(payload))))));
+            new Model.Resource(
+                target.name(),
+                List.of(
+                    new Model.Interval(
+                        0,
+                        refusal.range().map(Reporter::createPeriod).orElse(null),
+                        List.of(payload))))));
   }
 
   /** Sends the reports of {@code event} that are due and whose values are known. */
@@ -114,17 +118,24 @@ final class Reporter {
   }
 
   /** A statement can be revised, so a historical report is checked again, ever less often. */
-  private void sendReport(String eventId, ReportRequest request, Instant now) throws IOException, InterruptedException {
+  private void sendReport(String eventId, ReportRequest request, Instant now)
+      throws IOException, InterruptedException {
     String type = request.payloadType();
     Instant end = request.intervals().getLast().range().end();
     String name =
         type.toLowerCase(Locale.ROOT)
-            
             + "-"
-            + Ids.computeHash(target.name(), request.isAggregate(), request.isHistorical(), request.units(), request.intervals().getFirst().range().start(), end);
+            + Ids.computeHash(
+                target.name(),
+                request.isAggregate(),
+                request.isHistorical(),
+                request.units(),
+                request.intervals().getFirst().range().start(),
+                end);
     SentReport sent = findSentReport(eventId, name).orElse(null);
     if (sent != null
-        && (!request.isHistorical() || sent.checkTime.plus(Duration.between(end, now).dividedBy(4)).isAfter(now))) {
+        && (!request.isHistorical()
+            || sent.checkTime.plus(Duration.between(end, now).dividedBy(4)).isAfter(now))) {
       return;
     }
     var values = measurements.fetchMeasurements(target.id(), request);
@@ -136,23 +147,33 @@ final class Reporter {
             eventId,
             name,
             List.of(createDescriptor(type, request.units()), createDescriptor(QUALITY_TYPE, "")),
-            new Model.Resource(request.isAggregate() ? "AGGREGATED_REPORT" : target.name(), createIntervals(request, values.get())));
+            new Model.Resource(
+                request.isAggregate() ? "AGGREGATED_REPORT" : target.name(),
+                createIntervals(request, values.get())));
     if (sent == null) {
       postReport(report);
       return;
     }
     if (!listValues(sent.report).equals(listValues(report))) {
-      sent.report = Model.bind(server.send("PUT", VtnClient.getObjectPath("/reports", sent.report.id()), report), Model.Report.class);
+      sent.report =
+          Model.bind(
+              server.send("PUT", VtnClient.getObjectPath("/reports", sent.report.id()), report),
+              Model.Report.class);
       LOG.info("event {}: revised report {}", eventId, name);
     }
     sent.checkTime = now;
   }
 
-  private static List<Model.Interval> createIntervals(ReportRequest request, List<RegionMeasurements.Measurement> values) {
+  private static List<Model.Interval> createIntervals(
+      ReportRequest request, List<RegionMeasurements.Measurement> values) {
     List<Model.Interval> intervals = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
       List<Model.Payload> payloads = new ArrayList<>();
-      values.get(i).value().ifPresent(value -> payloads.add(new Model.Payload(request.payloadType(), List.of(value))));
+      values
+          .get(i)
+          .value()
+          .ifPresent(
+              value -> payloads.add(new Model.Payload(request.payloadType(), List.of(value))));
       payloads.add(new Model.Payload(QUALITY_TYPE, List.of(values.get(i).quality())));
       Event.Interval interval = request.intervals().get(i);
       intervals.add(new Model.Interval(interval.id(), createPeriod(interval.range()), payloads));
@@ -170,7 +191,8 @@ final class Reporter {
         .toList();
   }
 
-  private Optional<SentReport> findSentReport(String eventId, String name) throws IOException, InterruptedException {
+  private Optional<SentReport> findSentReport(String eventId, String name)
+      throws IOException, InterruptedException {
     if (!sentReportsByEventId.getOrDefault(eventId, Map.of()).containsKey(name)) {
       refreshSentReports(eventId);
     }
@@ -188,10 +210,13 @@ final class Reporter {
   /** The server has no idempotency key, so all instances delete every copy but the first. */
   private void refreshSentReports(String eventId) throws IOException, InterruptedException {
     List<Model.Report> reports =
-        server.listObjects("/reports", Map.of("eventID", eventId, "clientName", clientName)).stream()
+        server
+            .listObjects("/reports", Map.of("eventID", eventId, "clientName", clientName))
+            .stream()
             .map(json -> Model.bind(json, Model.Report.class))
             .filter(report -> report.reportName().matches("[a-z_]+-[0-9a-f]{24}"))
-            .sorted(Comparator.comparing(Model.Report::createdDateTime).thenComparing(Model.Report::id))
+            .sorted(
+                Comparator.comparing(Model.Report::createdDateTime).thenComparing(Model.Report::id))
             .toList();
     Map<String, SentReport> oldReports = sentReportsByEventId.getOrDefault(eventId, Map.of());
     Map<String, SentReport> reportsByName = new HashMap<>();
@@ -206,7 +231,11 @@ final class Reporter {
     sentReportsByEventId.put(eventId, reportsByName);
   }
 
-  private Model.Report createReport(String eventId, String name, List<Model.PayloadDescriptor> descriptors, Model.Resource resource) {
+  private Model.Report createReport(
+      String eventId,
+      String name,
+      List<Model.PayloadDescriptor> descriptors,
+      Model.Resource resource) {
     return new Model.Report("", "", eventId, clientName, name, descriptors, List.of(resource));
   }
 

@@ -1,15 +1,11 @@
 package com.rubicell.openadr;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ArrayBlockingQueue;
-import io.micrometer.core.instrument.Timer;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +30,9 @@ final class TargetWorker {
   private final AdapterConfiguration.Target target;
   private final VtnClient server;
   private final Reconciler reconciler;
-private final Timer acknowledgementTimer;
+  private final Timer acknowledgementTimer;
   private final Reporter reporter;
-  
+
   /** The arrival of the oldest notification that no poll has followed. */
   private final BlockingQueue<Long> notificationNanos = new ArrayBlockingQueue<>(1);
 
@@ -50,12 +49,14 @@ private final Timer acknowledgementTimer;
       AdapterConfiguration configuration,
       AdapterConfiguration.Target target,
       VtnClient server,
-      Reconciler reconciler, Timer acknowledgementTimer, Reporter reporter) {
+      Reconciler reconciler,
+      Timer acknowledgementTimer,
+      Reporter reporter) {
     this.configuration = configuration;
     this.target = target;
     this.server = server;
     this.reconciler = reconciler;
-this.acknowledgementTimer = acknowledgementTimer;
+    this.acknowledgementTimer = acknowledgementTimer;
     this.reporter = reporter;
   }
 
@@ -103,14 +104,15 @@ this.acknowledgementTimer = acknowledgementTimer;
           pollPermits.release();
         }
         triggerNanos = notificationNanos.poll(delayMillis, TimeUnit.MILLISECONDS);
-}
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
   private void synchronizeTarget() throws IOException, InterruptedException {
-    List<Refusal> refusals = new ArrayList<>(reconciler.reconcile(this::fetchEvents, this::recordAcceptance));
+    List<Refusal> refusals =
+        new ArrayList<>(reconciler.reconcile(this::fetchEvents, this::recordAcceptance));
     refusals.addAll(invalidEvents);
     refusalCount = refusals.size();
     reporter.retainEvents(eventIds);
@@ -139,10 +141,12 @@ this.acknowledgementTimer = acknowledgementTimer;
     for (JsonNode json : server.listObjects("/events", Map.of("targets", target.name()))) {
       Model.EventHeader header = Model.bind(json, Model.EventHeader.class);
       String id = header.id();
-      if (header.targets().contains(target.name()) && configuration.pricesByProgramId().containsKey(header.programID())
-      && ids.add(id)) {
+      if (header.targets().contains(target.name())
+          && configuration.pricesByProgramId().containsKey(header.programID())
+          && ids.add(id)) {
         try {
-          parsedEvents.add(Event.parse(Model.bind(json, Model.Event.class), payloadTypes, Instant.now()));
+          parsedEvents.add(
+              Event.parse(Model.bind(json, Model.Event.class), payloadTypes, Instant.now()));
         } catch (IllegalArgumentException e) {
           refusals.add(
               new Refusal(id, Optional.empty(), "invalid", String.valueOf(e.getMessage())));
@@ -154,5 +158,4 @@ this.acknowledgementTimer = acknowledgementTimer;
     invalidEvents = refusals;
     return parsedEvents;
   }
-
 }

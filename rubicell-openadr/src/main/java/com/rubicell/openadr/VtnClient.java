@@ -1,18 +1,16 @@
 package com.rubicell.openadr;
-import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
-import com.nimbusds.oauth2.sdk.token.AccessToken;
-import com.nimbusds.oauth2.sdk.id.ClientID;
-import com.nimbusds.oauth2.sdk.http.HTTPRequest;
-import com.nimbusds.oauth2.sdk.auth.Secret;
-import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
-import com.nimbusds.oauth2.sdk.TokenRequest;
-import com.nimbusds.oauth2.sdk.ParseException;
-import com.nimbusds.oauth2.sdk.ClientCredentialsGrant;
-import com.nimbusds.oauth2.sdk.AccessTokenResponse;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.nimbusds.oauth2.sdk.AccessTokenResponse;
+import com.nimbusds.oauth2.sdk.ClientCredentialsGrant;
+import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
+import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.token.AccessToken;
+import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -92,8 +90,7 @@ final class VtnClient implements AutoCloseable {
                     ? HttpRequest.BodyPublishers.noBody()
                     : HttpRequest.BodyPublishers.ofString(Model.MAPPER.writeValueAsString(body)));
     String usedHeader = obtainAuthorization("");
-    HttpResponse<String> response =
-        sendWithBackoff(request.setHeader("Authorization", usedHeader));
+    HttpResponse<String> response = sendWithBackoff(request.setHeader("Authorization", usedHeader));
     if (response.statusCode() == 401) {
       response =
           sendWithBackoff(request.setHeader("Authorization", obtainAuthorization(usedHeader)));
@@ -113,7 +110,8 @@ final class VtnClient implements AutoCloseable {
   }
 
   /** Returns the header with a token that has not expired, and differs from a rejected one. */
-  private synchronized String obtainAuthorization(String rejectedHeader) throws IOException, InterruptedException {
+  private synchronized String obtainAuthorization(String rejectedHeader)
+      throws IOException, InterruptedException {
     if (authorization.equals(rejectedHeader) || System.nanoTime() - tokenExpiryNanos >= 0) {
       AccessToken token = requestToken();
       authorization = token.toAuthorizationHeader();
@@ -124,12 +122,19 @@ final class VtnClient implements AutoCloseable {
   }
 
   private AccessToken requestToken() throws IOException, InterruptedException {
-    JsonNode server = parseSuccess(sendWithBackoff(HttpRequest.newBuilder(URI.create(configuration.serverUrl() + "/auth/server"))));
-    URI url = AdapterConfiguration.parseUrl("tokenURL", Model.bind(server, Model.AuthServer.class).tokenURL());
+    JsonNode server =
+        parseSuccess(
+            sendWithBackoff(
+                HttpRequest.newBuilder(URI.create(configuration.serverUrl() + "/auth/server"))));
+    URI url =
+        AdapterConfiguration.parseUrl(
+            "tokenURL", Model.bind(server, Model.AuthServer.class).tokenURL());
     HTTPRequest request =
         new TokenRequest.Builder(
                 url,
-                new ClientSecretPost(new ClientID(configuration.clientId()), new Secret(configuration.readClientSecret())),
+                new ClientSecretPost(
+                    new ClientID(configuration.clientId()),
+                    new Secret(configuration.readClientSecret())),
                 new ClientCredentialsGrant())
             .build()
             .toHTTPRequest();
@@ -141,7 +146,9 @@ final class VtnClient implements AutoCloseable {
                 .POST(HttpRequest.BodyPublishers.ofString(request.getBody())));
     var _ = parseSuccess(answer);
     try {
-      return AccessTokenResponse.parse(JSONObjectUtils.parse(answer.body())).getTokens().getAccessToken();
+      return AccessTokenResponse.parse(JSONObjectUtils.parse(answer.body()))
+          .getTokens()
+          .getAccessToken();
     } catch (ParseException e) {
       throw new IOException("POST " + url + " returned no valid token: " + e.getMessage(), e);
     }

@@ -1,31 +1,32 @@
 package com.rubicell.openadr;
 
-import io.vertx.core.http.HttpServerRequest;
-import java.nio.file.Files;
-import org.slf4j.Logger;
-import io.vertx.core.file.FileSystemOptions;
-import java.util.function.Supplier;
-import java.nio.charset.StandardCharsets;
 import io.vertx.core.Handler;
-import java.io.IOException;
-import io.vertx.core.http.HttpServerOptions;
-import java.util.Objects;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import java.net.InetSocketAddress;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletionException;
 import io.vertx.core.Vertx;
-import io.vertx.core.net.PemKeyCertOptions;
-import java.security.MessageDigest;
 import io.vertx.core.VertxOptions;
-
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpMethod;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Serves the webhook and the metrics. They have separate ports, because only the first is public. */
+/**
+ * Serves the webhook and the metrics. They have separate ports, because only the first is public.
+ */
 final class WebhookServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookServer.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
@@ -36,15 +37,23 @@ final class WebhookServer implements AutoCloseable {
           new VertxOptions()
               .setEventLoopPoolSize(1)
               .setUseDaemonThread(true)
-              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
+              .setFileSystemOptions(
+                  new FileSystemOptions()
+                      .setClassPathResolvingEnabled(false)
+                      .setFileCachingEnabled(false)));
   private final byte[] authorization;
 
   WebhookServer(String bearerToken) {
     authorization = ("Bearer " + bearerToken).getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Returns once the port is open. The certificate and key are read again at each poll interval. */
-  void serveWebhook(AdapterConfiguration configuration, InetSocketAddress address, Consumer<Model.EventHeader> listener)
+  /**
+   * Returns once the port is open. The certificate and key are read again at each poll interval.
+   */
+  void serveWebhook(
+      AdapterConfiguration configuration,
+      InetSocketAddress address,
+      Consumer<Model.EventHeader> listener)
       throws IOException {
     var options = new HttpServerOptions().setIdleTimeout(IDLE_TIMEOUT_SECONDS);
     Optional<AdapterConfiguration.TlsFiles> tls = configuration.tlsFiles();
@@ -52,11 +61,19 @@ final class WebhookServer implements AutoCloseable {
       options.setSsl(true).setKeyCertOptions(readKeyPair(tls.get()));
     }
     HttpServer server = listen(address, options, request -> handleRequest(request, listener));
-    tls.ifPresent(files -> vertx.setPeriodic(configuration.pollInterval().toMillis(), _ -> renewCertificate(server, options, files)));
+    tls.ifPresent(
+        files ->
+            vertx.setPeriodic(
+                configuration.pollInterval().toMillis(),
+                _ -> renewCertificate(server, options, files)));
   }
 
   void serveMetrics(InetSocketAddress address, Supplier<String> metrics) throws IOException {
-    var _ = listen(address, new HttpServerOptions().setIdleTimeout(IDLE_TIMEOUT_SECONDS), request -> sendMetrics(request, metrics));
+    var _ =
+        listen(
+            address,
+            new HttpServerOptions().setIdleTimeout(IDLE_TIMEOUT_SECONDS),
+            request -> sendMetrics(request, metrics));
   }
 
   @Override
@@ -64,7 +81,9 @@ final class WebhookServer implements AutoCloseable {
     vertx.close();
   }
 
-  private HttpServer listen(InetSocketAddress address, HttpServerOptions options, Handler<HttpServerRequest> handler) throws IOException {
+  private HttpServer listen(
+      InetSocketAddress address, HttpServerOptions options, Handler<HttpServerRequest> handler)
+      throws IOException {
     try {
       return vertx
           .createHttpServer(options)
@@ -78,16 +97,25 @@ final class WebhookServer implements AutoCloseable {
     }
   }
 
-  private static KeyCertOptions readKeyPair(AdapterConfiguration.TlsFiles files) throws IOException {
+  private static KeyCertOptions readKeyPair(AdapterConfiguration.TlsFiles files)
+      throws IOException {
     return new PemKeyCertOptions()
         .setCertValue(Buffer.buffer(Files.readAllBytes(files.certificateFile())))
         .setKeyValue(Buffer.buffer(Files.readAllBytes(files.keyFile())));
   }
 
-  private static void renewCertificate(HttpServer server, HttpServerOptions options, AdapterConfiguration.TlsFiles files) {
-    Consumer<Throwable> failureLogger = cause -> LOG.warn("keeping the former certificate, because {} is invalid: {}", files, cause.toString());
+  private static void renewCertificate(
+      HttpServer server, HttpServerOptions options, AdapterConfiguration.TlsFiles files) {
+    Consumer<Throwable> failureLogger =
+        cause ->
+            LOG.warn(
+                "keeping the former certificate, because {} is invalid: {}",
+                files,
+                cause.toString());
     try {
-      server.updateSSLOptions(options.getSslOptions().copy().setKeyCertOptions(readKeyPair(files))).onFailure(failureLogger::accept);
+      server
+          .updateSSLOptions(options.getSslOptions().copy().setKeyCertOptions(readKeyPair(files)))
+          .onFailure(failureLogger::accept);
     } catch (IOException e) {
       failureLogger.accept(e);
     }
@@ -97,7 +125,8 @@ final class WebhookServer implements AutoCloseable {
     String credentials = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
     if (request.method().equals(HttpMethod.GET) && request.getParam("echo") != null) {
       sendResponse(request, 200, request.getParam("echo"));
-    } else if (!MessageDigest.isEqual(authorization, credentials.getBytes(StandardCharsets.UTF_8))) {
+    } else if (!MessageDigest.isEqual(
+        authorization, credentials.getBytes(StandardCharsets.UTF_8))) {
       sendResponse(request, 401, "the request needs the subscription's bearer token\n");
     } else {
       Buffer body = Buffer.buffer();
@@ -112,10 +141,13 @@ final class WebhookServer implements AutoCloseable {
     }
   }
 
-  private static void handleNotification(HttpServerRequest request, Buffer body, Consumer<Model.EventHeader> listener) {
+  private static void handleNotification(
+      HttpServerRequest request, Buffer body, Consumer<Model.EventHeader> listener) {
     try {
       byte[] bytes = body.getBytes(0, Math.min(body.length(), MAX_BODY_BYTES));
-      Optional.ofNullable(Model.MAPPER.readValue(bytes, Model.Notification.class)).map(Model.Notification::object).ifPresent(listener);
+      Optional.ofNullable(Model.MAPPER.readValue(bytes, Model.Notification.class))
+          .map(Model.Notification::object)
+          .ifPresent(listener);
       sendResponse(request, 200, "");
     } catch (IOException _) {
       sendResponse(request, 400, "the body must be a notification of at most 1 MiB\n");

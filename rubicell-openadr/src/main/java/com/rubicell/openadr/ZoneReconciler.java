@@ -28,7 +28,8 @@ final class ZoneReconciler implements Reconciler {
 
   /** Adds before it ends, so that a changed limit never leaves the zone without one. */
   @Override
-  public List<Refusal> reconcile(EventSource source, Runnable acceptanceListener) throws IOException, InterruptedException {
+  public List<Refusal> reconcile(EventSource source, Runnable acceptanceListener)
+      throws IOException, InterruptedException {
     Set<String> obsoleteIds = new TreeSet<>();
     for (RestrictionClient.Status status : client.listRestrictions(Map.of("zone_id", zoneId))) {
       if (status.restrictionId().startsWith(clientIdPrefix)) {
@@ -46,13 +47,13 @@ final class ZoneReconciler implements Reconciler {
                 + "-";
         if (!retainRestriction(obsoleteIds, idPrefix, segment, now) && segment.isDue(now)) {
           addRestriction(idPrefix + segment.range().start().toEpochMilli(), type, segment);
-acceptanceListener.run();
+          acceptanceListener.run();
         }
       }
     }
     if (!obsoleteIds.isEmpty()) {
       client.endRestrictions(List.copyOf(obsoleteIds));
-acceptanceListener.run();
+      acceptanceListener.run();
       LOG.info("ended restrictions {} of {}", obsoleteIds, zoneId);
     }
     return List.of();

@@ -86,9 +86,15 @@ class EventTest {
   void refusesWhatItCannotFollow() {
     assertEquals(
         "the member '/priority' has the wrong type: \"low\"",
-        assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "'priority': 'low',", START, "PT1H", "[5]")).getMessage());
-    assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "", START, "PT1H", "[null]"));
-    assertThrows(IllegalArgumentException.class, () -> parseEvent("e", "'reportDescriptors': [null],", START, "PT1H", "[5]"));
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> parseEvent("e", "'priority': 'low',", START, "PT1H", "[5]"))
+            .getMessage());
+    assertThrows(
+        IllegalArgumentException.class, () -> parseEvent("e", "", START, "PT1H", "[null]"));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> parseEvent("e", "'reportDescriptors': [null],", START, "PT1H", "[5]"));
     String units =
         "'payloadDescriptors': [{'payloadType': 'DISPATCH_SETPOINT', 'units': 'PERCENT'}],";
     assertThrows(
@@ -116,11 +122,14 @@ class EventTest {
             event,
             "{'payloadType': 'STORAGE_MAX_CHARGE_POWER', 'historical': false, 'numIntervals': 2, 'frequency': 1, 'repeat': 2}"));
     assertThrows(
-        IllegalArgumentException.class, () -> formatReports(event, "{'payloadType': 'SIMPLE_LEVEL'}"));
+        IllegalArgumentException.class,
+        () -> formatReports(event, "{'payloadType': 'SIMPLE_LEVEL'}"));
   }
 
   private static List<String> formatReports(Event event, String descriptor) throws IOException {
-    return ReportRequest.parse(event, Model.bind(parseJson(descriptor), Model.ReportDescriptor.class)).stream()
+    return ReportRequest.parse(
+            event, Model.bind(parseJson(descriptor), Model.ReportDescriptor.class))
+        .stream()
         .map(
             request ->
                 getMinute(request.dueAt())
@@ -156,12 +165,15 @@ class EventTest {
                     "{'id': %d, 'payloads': [{'type': 'DISPATCH_SETPOINT', 'values': %s}]}"
                         .formatted(i, values[i]))
             .collect(Collectors.joining(","));
-    return Event.parse(Model.bind(parseJson(
-            """
+    return Event.parse(
+        Model.bind(
+            parseJson(
+                """
             {%s 'id': '%s', 'createdDateTime': '%s', 'modificationDateTime': '%s',
              'intervalPeriod': {'start': '%s', 'duration': '%s'}, 'intervals': [%s]}
             """
-                .formatted(members, id, NOW, NOW, start, duration, intervals)), Model.Event.class),
+                    .formatted(members, id, NOW, NOW, start, duration, intervals)),
+            Model.Event.class),
         List.of(Event.SETPOINT),
         NOW);
   }

@@ -1,35 +1,36 @@
 package com.rubicell.openadr;
-import java.net.URI;
 
-import java.net.InetSocketAddress;
-import com.rubicell.security.Identity;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import java.net.ServerSocket;
-import java.util.Map;
-import java.net.InetAddress;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import com.rubicell.security.Pem;
-import com.rubicell.security.Credentials;
-import java.nio.file.Files;
-import java.util.List;
-import com.rubicell.security.CertificateAuthority;
-import java.nio.file.Path;
-import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import org.junit.jupiter.api.Timeout;
-import javax.net.ssl.SSLHandshakeException;
 
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Identity;
+import com.rubicell.security.Pem;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLHandshakeException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class WebhookServerTest {
-  private static final String NOTIFICATION = "{\"object\": {\"id\": \"e\", \"targets\": [\"north\"]}}";
+  private static final String NOTIFICATION =
+      "{\"object\": {\"id\": \"e\", \"targets\": [\"north\"]}}";
 
   private final List<Model.EventHeader> events = new CopyOnWriteArrayList<>();
   private final WebhookServer server = new WebhookServer("token");
@@ -45,9 +46,22 @@ class WebhookServerTest {
       address = new InetSocketAddress("127.0.0.1", socket.getLocalPort());
     }
     url = URI.create("https://127.0.0.1:" + address.getPort() + "/hook");
-    var files = new AdapterConfiguration.TlsFiles(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
+    var files =
+        new AdapterConfiguration.TlsFiles(
+            directory.resolve("certificate.pem"), directory.resolve("key.pem"));
     server.serveWebhook(
-        new AdapterConfiguration(url, "", "", directory, Duration.ofMillis(20), Optional.of(address), Optional.of(url), Optional.of(files), Optional.empty(), Map.of(), List.of()),
+        new AdapterConfiguration(
+            url,
+            "",
+            "",
+            directory,
+            Duration.ofMillis(20),
+            Optional.of(address),
+            Optional.of(url),
+            Optional.of(files),
+            Optional.empty(),
+            Map.of(),
+            List.of()),
         address,
         events::add);
   }
@@ -85,17 +99,23 @@ class WebhookServerTest {
 
   private Credentials writeCertificate() throws IOException {
     Credentials issued =
-        CertificateAuthority.createInMemory("test").issueCredentials(Identity.parse("node:api-0"), List.of("127.0.0.1"));
-    Files.writeString(directory.resolve("certificate.pem"), Pem.formatCertificate(issued.certificate()));
+        CertificateAuthority.createInMemory("test")
+            .issueCredentials(Identity.parse("node:api-0"), List.of("127.0.0.1"));
+    Files.writeString(
+        directory.resolve("certificate.pem"), Pem.formatCertificate(issued.certificate()));
     Files.writeString(directory.resolve("key.pem"), Pem.formatPrivateKey(issued.privateKey()));
     return issued;
   }
 
   private int postBody(String token, String body) throws IOException, InterruptedException {
-    try (HttpClient client = HttpClient.newBuilder().sslContext(credentials.createJdkContext()).build()) {
+    try (HttpClient client =
+        HttpClient.newBuilder().sslContext(credentials.createJdkContext()).build()) {
       return client
           .send(
-              HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token).POST(HttpRequest.BodyPublishers.ofString(body)).build(),
+              HttpRequest.newBuilder(url)
+                  .header("Authorization", "Bearer " + token)
+                  .POST(HttpRequest.BodyPublishers.ofString(body))
+                  .build(),
               HttpResponse.BodyHandlers.discarding())
           .statusCode();
     }

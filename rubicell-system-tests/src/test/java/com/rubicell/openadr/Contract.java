@@ -1,21 +1,20 @@
 package com.rubicell.openadr;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import java.nio.file.Path;
-import java.util.Locale;
-import java.util.Map;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Files;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.JsonSchemaFactory;
 import com.networknt.schema.SchemaValidatorsConfig;
 import com.networknt.schema.SpecVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 
 /** Checks messages against the OpenAPI document of OpenADR 3.1, which is not in the repository. */
 final class Contract {
@@ -39,7 +38,9 @@ final class Contract {
   /** Returns what is wrong with the path, method, parameters or body of a request. */
   List<String> checkRequest(String method, String path, Map<String, String> query, JsonNode body) {
     JsonNode item =
-        document.path("paths").propertyStream()
+        document
+            .path("paths")
+            .propertyStream()
             .filter(entry -> path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+")))
             .map(Map.Entry::getValue)
             .findFirst()
@@ -81,7 +82,12 @@ final class Contract {
     ObjectNode root = schema.deepCopy();
     root.set("components", document.get("components"));
     return JsonSchemaFactory.getInstance(SpecVersion.VersionFlag.V202012)
-        .getSchema(root, SchemaValidatorsConfig.builder().nullableKeywordEnabled(true).formatAssertionsEnabled(true).build())
+        .getSchema(
+            root,
+            SchemaValidatorsConfig.builder()
+                .nullableKeywordEnabled(true)
+                .formatAssertionsEnabled(true)
+                .build())
         .validate(value)
         .stream()
         .map(Object::toString)

@@ -1,9 +1,5 @@
 package com.rubicell.openadr;
 
-import javax.net.ssl.SSLContext;
-import java.util.Optional;
-import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -23,24 +19,31 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 
-/** An OpenADR 3.1 server in memory, which checks each request against the {@link Contract} if it has that. */
+/**
+ * An OpenADR 3.1 server in memory, which checks each request against the {@link Contract} if it has
+ * that.
+ */
 public final class TestVtn implements AutoCloseable {
   public static final String CLIENT_SECRET = "s3cret&=";
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  
-private final Optional<Contract> contract = Contract.findContract();
-private final List<String> violations = new ArrayList<>();
-private final HttpServer server =
+
+  private final Optional<Contract> contract = Contract.findContract();
+  private final List<String> violations = new ArrayList<>();
+  private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final HttpClient httpClient;
   private final Map<String, Map<String, ObjectNode>> collections = new HashMap<>();
@@ -95,7 +98,8 @@ private final HttpServer server =
   /** Skips the calling test without the contract. It covers the requests so far, and the events. */
   public synchronized void assertContractIsKept() {
     assumeTrue(contract.isPresent(), "shared/data/openadr-3.1 is absent");
-    listObjects("events").forEach(event -> violations.addAll(contract.orElseThrow().checkObject("event", event)));
+    listObjects("events")
+        .forEach(event -> violations.addAll(contract.orElseThrow().checkObject("event", event)));
     assertEquals(List.of(), violations);
   }
 
@@ -183,7 +187,9 @@ private final HttpServer server =
                       "fleet",
                       "client_secret",
                       CLIENT_SECRET))
-          ? new Answer(200, Map.of("access_token", "t" + tokenNumber, "token_type", "Bearer", "expires_in", 3600))
+          ? new Answer(
+              200,
+              Map.of("access_token", "t" + tokenNumber, "token_type", "Bearer", "expires_in", 3600))
           : new Answer(401, "invalid_client");
     }
     if (!("Bearer t" + tokenNumber)
@@ -193,7 +199,14 @@ private final HttpServer server =
     List<String> errors =
         contract.isEmpty()
             ? List.of()
-            : contract.get().checkRequest(exchange.getRequestMethod(), path, parseForm(Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")), MAPPER.readTree(body));
+            : contract
+                .get()
+                .checkRequest(
+                    exchange.getRequestMethod(),
+                    path,
+                    parseForm(
+                        Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")),
+                    MAPPER.readTree(body));
     if (!errors.isEmpty()) {
       violations.addAll(errors);
       return new Answer(400, errors);
@@ -245,7 +258,8 @@ private final HttpServer server =
 
   private static Map<String, String> parseForm(String text) {
     return Arrays.stream(text.split("&", -1))
-        .filter(pair -> !pair.isEmpty()).map(pair -> pair.split("=", 2))
+        .filter(pair -> !pair.isEmpty())
+        .map(pair -> pair.split("=", 2))
         .collect(
             Collectors.toMap(
                 pair -> pair[0], pair -> URLDecoder.decode(pair[1], StandardCharsets.UTF_8)));

@@ -67,7 +67,14 @@ class VtnClientTest {
     try (var server = new TestVtn();
         var client = new VtnClient(loadConfiguration(server, TABLES))) {
       server.assertContractIsKept();
-      var subscription = new Model.Subscription("", "fleet", List.of(), List.of(new Model.ObjectOperation(List.of("EVENT"), List.of("POST"), "https://ven.invalid", "")));
+      var subscription =
+          new Model.Subscription(
+              "",
+              "fleet",
+              List.of(),
+              List.of(
+                  new Model.ObjectOperation(
+                      List.of("EVENT"), List.of("POST"), "https://ven.invalid", "")));
       assertThrows(IOException.class, () -> client.send("POST", "/subscriptions", subscription));
       assertThrows(IOException.class, () -> client.listObjects("/events", Map.of("target", "a")));
     }
@@ -81,8 +88,10 @@ class VtnClientTest {
               "unknown key poll_s",
               "poll_interval_s = 0\n" + TABLES,
               "poll_interval_s must be",
-              "metrics_listen = '80'\n" + TABLES, "metrics_listen must be HOST:PORT",
- "listen = '0.0.0.0:80'\nwebhook_url = 'https://ven.invalid'\n" + TABLES, "listen needs tls_certificate_file",
+              "metrics_listen = '80'\n" + TABLES,
+              "metrics_listen must be HOST:PORT",
+              "listen = '0.0.0.0:80'\nwebhook_url = 'https://ven.invalid'\n" + TABLES,
+              "listen needs tls_certificate_file",
               "listen = '127.0.0.1:80'\nwebhook_url = 'http://ven.invalid'\n" + TABLES,
               "webhook_url must be an https",
               "listen = \n" + TABLES,

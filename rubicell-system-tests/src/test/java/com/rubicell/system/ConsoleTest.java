@@ -185,7 +185,17 @@ final class ConsoleTest {
     String end = "--end=" + Instant.now().plusSeconds(400_000);
     String start = "--start=" + Instant.now().plusSeconds(300_000);
     for (String batteryId : List.of("first", "third")) {
-      TestCluster.runCommand(fixture.cluster, "restriction", "add", "--id=away-" + batteryId, "--battery=" + batteryId, start, end, "--max-export-w=0", "--max-import-w=0").requireSuccess();
+      TestCluster.runCommand(
+              fixture.cluster,
+              "restriction",
+              "add",
+              "--id=away-" + batteryId,
+              "--battery=" + batteryId,
+              start,
+              end,
+              "--max-export-w=0",
+              "--max-import-w=0")
+          .requireSuccess();
     }
     browser.logIn(fixture.cluster, "viewer");
     browser.waitForText("#restrictions", "(?s)away-first first opted out.*away-third");

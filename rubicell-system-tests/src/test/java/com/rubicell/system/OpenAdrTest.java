@@ -1,12 +1,5 @@
 package com.rubicell.system;
 
-import com.rubicell.security.Credentials;
-import com.rubicell.protocol.NodeRole;
-import javax.net.ssl.SSLContext;
-import org.junit.jupiter.api.AfterEach;
-import com.rubicell.protocol.NodeId;
-import com.rubicell.journal.JournalIds;
-
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,8 +11,12 @@ import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.client.operator.RestrictionClient;
 import com.rubicell.client.operator.ScheduledSpan;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.openadr.TestVtn;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
+import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -39,7 +36,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,9 +53,9 @@ class OpenAdrTest {
   private static TestVtn server;
   private static OperatorClient operator;
   private static int webhookPort;
-private static int metricsPort;
-private static SSLContext tlsContext;
-private static String webhookKeys;
+  private static int metricsPort;
+  private static SSLContext tlsContext;
+  private static String webhookKeys;
 
   @BeforeAll
   static void startProcesses() throws Exception {
@@ -142,7 +141,9 @@ private static String webhookKeys;
     startAdapter(webhookKeys);
     server.deleteEvent("low");
     waitForSchedule("north", start);
-    waitUntil("the restarted instance listens", () -> Files.readString(directory.resolve("openadr-3.log")).contains("following"));
+    waitUntil(
+        "the restarted instance listens",
+        () -> Files.readString(directory.resolve("openadr-3.log")).contains("following"));
   }
 
   @Test
@@ -170,7 +171,9 @@ private static String webhookKeys;
     assertEquals("overridden", waitForReport("active").findValue("values").get(0).asText());
     waitUntil(
         "the metric counts both refusals",
-        () -> fetchText("http", metricsPort, "/metrics").contains("rubicell_openadr_refusals{target=\"south\"} 2.0"));
+        () ->
+            fetchText("http", metricsPort, "/metrics")
+                .contains("rubicell_openadr_refusals{target=\"south\"} 2.0"));
     assertEquals(List.of(), operator.fetchSchedule("south"));
     assertEquals("a b", fetchText("https", webhookPort, "/hook?echo=a+b"));
     assertTrue(fetchText("https", webhookPort, "/hook").contains("bearer token"));
@@ -200,25 +203,40 @@ private static String webhookKeys;
 
     waitForSettledReport("usage", "/energy/metered_j", firstPeriod);
     waitForSettledReport("baseline", "/assessment/baseline_j", firstPeriod);
-    
+
     Instant halfHour = operator.fetchDeclarations(List.of("west")).get(4).startAt();
-    putEvent("forecast", "west", "'reportDescriptors': [{'payloadType': 'BASELINE', 'historical': false}]", halfHour, 1800, "DISPATCH_SETPOINT", "0");
+    putEvent(
+        "forecast",
+        "west",
+        "'reportDescriptors': [{'payloadType': 'BASELINE', 'historical': false}]",
+        halfHour,
+        1800,
+        "DISPATCH_SETPOINT",
+        "0");
     assertEquals("OK", waitForReport("forecast").findValues("values").getLast().get(0).asText());
   }
 
   /** A late reading revises a statement, and then the report. */
-  private static void waitForSettledReport(String type, String pointer, long firstPeriod) throws Exception {
+  private static void waitForSettledReport(String type, String pointer, long firstPeriod)
+      throws Exception {
     waitUntil(
         "the " + type + " report equals the latest statements",
         () -> {
           Map<Long, Long> joulesByPeriod = new HashMap<>();
-          for (StatementSummary summary : site.statements.listStatements(firstPeriod, firstPeriod + 3)) {
-            JsonNode region = new ObjectMapper().readTree(site.statements.getStatement(summary.period(), summary.revision())).at("/regions/0");
+          for (StatementSummary summary :
+              site.statements.listStatements(firstPeriod, firstPeriod + 3)) {
+            JsonNode region =
+                new ObjectMapper()
+                    .readTree(site.statements.getStatement(summary.period(), summary.revision()))
+                    .at("/regions/0");
             assertEquals("east", region.path("region_id").asText());
             joulesByPeriod.put(summary.period(), region.at(pointer).asLong());
           }
           return server.listObjects("reports").stream()
-              .filter(report -> report.path("eventID").asText().equals("metered") && report.path("reportName").asText().startsWith(type))
+              .filter(
+                  report ->
+                      report.path("eventID").asText().equals("metered")
+                          && report.path("reportName").asText().startsWith(type))
               .map(report -> report.findValue("values").get(0))
               .filter(JsonNode::isNumber)
               .map(value -> Math.round(value.asDouble() * -3_600_000))
@@ -332,7 +350,8 @@ private static String webhookKeys;
                 .map(List::getFirst));
   }
 
-  private static String fetchText(String scheme, int port, String path) throws IOException, InterruptedException {
+  private static String fetchText(String scheme, int port, String path)
+      throws IOException, InterruptedException {
     try (var client = HttpClient.newBuilder().sslContext(tlsContext).build()) {
       return client
           .send(

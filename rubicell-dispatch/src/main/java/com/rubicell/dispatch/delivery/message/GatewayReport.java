@@ -45,28 +45,7 @@ public record GatewayReport(
       long aboveCapacityWattHours,
       RecentBatteries recentBatteries,
       long storedWattHours,
-      long readingTimeMillis) {
-    /** Creates a summary without stored energy or a time. */
-    public RegionSummary(
-        int regionIndex,
-        long meteredWatts,
-        int reportingBatteryCount,
-        RegionOutput output,
-        long belowReserveWattHours,
-        long aboveCapacityWattHours,
-        RecentBatteries recentBatteries) {
-      this(
-          regionIndex,
-          meteredWatts,
-          reportingBatteryCount,
-          output,
-          belowReserveWattHours,
-          aboveCapacityWattHours,
-          recentBatteries,
-          0,
-          0);
-    }
-  }
+      long readingTimeMillis) {}
 
   /**
    * How far the gateway has come in one region.

@@ -43,7 +43,7 @@ class WebhookServerTest {
     credentials = writeCertificate();
     InetSocketAddress address;
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new InetSocketAddress("127.0.0.1", socket.getLocalPort());
+      address = new InetSocketAddress(socket.getInetAddress(), socket.getLocalPort());
     }
     url = URI.create("https://127.0.0.1:" + address.getPort() + "/hook");
     var files =

@@ -83,6 +83,7 @@ and the compilers 0.3 cores in all. The gateway's inlining limits saved a tenth 
 | Prefetching whole chains, and polling every 5 ms while no barrier waits; node thread, µs | 22.4 | 18.7 |
 | Then stages, and one level of references at a time | 23.5 | 22.6 |
 | Behind hubs of 1,000, prefetching 64 sessions ahead of their statuses | 1.96 | 1.75 |
+| With 3,000 connections, polling from 1,000 events a second instead of 4,000, while no barrier waits | 27.9 | 24.5 |
 | Without batched PUBACKs, pairing those that both fit in 1.9 s; two windows of one run | 27.1, 29.0 | 25.1, 28.9 |
 
 **Uploads at common times.** A gateway sent each shard 20 uploads a second, which the leader then held for 400 ms. A message between nodes costs

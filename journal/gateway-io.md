@@ -1,5 +1,7 @@
 # Gateway I/O
 
+[gateway-cost.md](gateway-cost.md) has the later design, with batches and prefetching.
+
 ## Problem
 
 All servers together should serve 180,000 connections on 8 cores, or 10 with TLS, and deliver a

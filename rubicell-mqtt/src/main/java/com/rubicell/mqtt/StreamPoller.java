@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * The epoll set of one event loop's {@link EpollStream}s. It is nested in the loop's own set, where
  * it counts as one socket, so the loop's other sockets never wait for more than one batch.
  *
- * <p>Waking a thread costs the sender as much as the packet. So above 4,000 events a second the set
- * stops waking the loop and is polled by a timer, as a network driver does. See {@code
- * journal/gateway-io.md}.
+ * <p>Waking a thread costs the sender as much as the packet. So above 1,000 events a second, or
+ * 4,000 while input is urgent, the set stops waking the loop and is polled by a timer, as a network
+ * driver does. See {@code journal/gateway-io.md}.
  */
 final class StreamPoller implements EpollIoHandle {
   private static final int MAX_BATCH_EVENT_COUNT = InputBatch.MAX_STREAM_COUNT;
@@ -38,7 +38,10 @@ final class StreamPoller implements EpollIoHandle {
   /** One hub's input can take as long as a whole batch of single batteries. */
   private static final long MAX_TURN_NANOS = 700_000;
 
-  private static final long MAX_EVENT_INTERVAL_NANOS = 250_000;
+  private static final long MAX_EVENT_INTERVAL_NANOS = 1_000_000;
+
+  /** Urgent input is polled more often, so polling needs this many times the rate of events. */
+  private static final int URGENT_RATE_FACTOR = 4;
 
   /** A burst must have about 16 events before polling starts. */
   private static final long POLLING_LEVEL_NANOS = 16 * MAX_EVENT_INTERVAL_NANOS;
@@ -238,7 +241,9 @@ final class StreamPoller implements EpollIoHandle {
     long arrivedNanos = handledCount * MAX_EVENT_INTERVAL_NANOS;
     levelNanos =
         Math.clamp(
-            levelNanos + arrivedNanos - (nowNanos - lastPollNanos),
+            levelNanos
+                + arrivedNanos
+                - (nowNanos - lastPollNanos) * (isUrgent ? URGENT_RATE_FACTOR : 1),
             isPolling ? 0 : Math.min(arrivedNanos, 2 * POLLING_LEVEL_NANOS),
             2 * POLLING_LEVEL_NANOS);
     lastPollNanos = nowNanos;

@@ -1,39 +1,72 @@
 # One whole period of 2,000,000 batteries
 
-The targets are 10 s from seal to statement, and 60 s for `export` and `verify` together on 8 cores. **The first was missed
-on 4 shared cores, with 13.2 s. The second was met over loopback, with 48 to 51 s.** Nothing overflowed or timed out.
+The targets are 10 s from seal to statement, and 60 s for `export` and `verify` together on 8 cores. A period has 3.6 billion readings and a bundle of 9 GB. Its largest file, the dispatch payloads, has 2.7 GB.
 
 ## Method
 
-No cluster ran this period. `rubicell-verifier/live-period DIR 2000000` generates the journals of one 1,800 s stress period
-with 23 shards and 3.6 billion readings, and replays them as they are generated. The bundle takes 9.0 GB. Its largest file,
-the dispatch payloads, takes 2.67 GB.
+`rubicell-system-tests/whole-period` writes a synthetic stress period, with snapshots, to the disks of three dispatch replicas and four shards of three. It then starts them with one settler and one api node, at the period's end.
+The leader seals the period, and everything after that is the product's own path, with TLS over loopback. No gateway uploaded these readings, and one settler needs no peer's signature. `rubicell-verifier/live-period` does only the settler's replay, in one process.
 
-For the export, `BundleServer` in `rubicell-benchmarks` replaced the only settler of a local cluster. It serves the bundle
-through the settler's file cache and query server. The api node and `rubicell export` were the real ones, with TLS.
-
-All processes of a run shared 4 cores, or 8 where stated, of a machine whose 32 cores had a load of 30 to 120. The files were in the page cache.
+Every figure is one run, on a 32-core machine with a load average of 20 to 110.
 
 ## Results
 
-| Step | Wall time | CPU time |
+Both runs of the cluster put all 17 nodes and the commands on 4 cores, which other work also used. Both bundles verified. The disk was under the settler's reserve, so the evictor and the scrubber each read the archive during the export.
+
+| Step | Before the changes below: sorted fleet, directory | After them: shuffled fleet, S3 (SeaweedFS on the same cores) |
 |---|---|---|
-| Replay before the seal (one run, lowest priority) | 92 s in all, at most 2.8 s at once | |
-| From the seal to the stored statement (the same run) | 13.2 s | |
-| `export` with a profiler, load about 30 | 42 s | client 56 s, api node 37 s, server 31 s |
-| `export` with one copy of each response removed, load about 120 | 60 s | client 51 s, api node 42 s, server 34 s |
-| `verify`, two runs | 26.7 and 29.4 s | 94 and 92 s, with 4.4 GB resident |
-| `export` on 8 cores, two runs | 35.5 and 31.8 s | client 57 and 55 s, api node 88 and 63 s, server 32 and 15 s |
-| `verify` on 8 cores, one run | 15.8 s | 95 s |
+| Seal to published statement | 12.0 s | 21.9 s, because the seal arrived while the settler was still catching up with the period |
+| Archive | 83 s | 155 s |
+| `export` | 89 s. CPU s: client 62, api node 98, settler 85 | 72 s. CPU s: client 48, api node 50, settler 84 |
+| `verify` | 40 s, 113 CPU s | 66 s, 190 CPU s |
 
-The removal of the copy showed no clear gain, and was not kept.
+In `live-period`, where the settler keeps up, the shuffled fleet took **5.7 s** from the seal to the stored statement on 4 cores, in memory and without signing. The replay before the seal took 153 s of one core.
 
-The 13.2 s exclude the settler's SHA-256 of every range file, signing and the commit of the digest. The upload to the archive
-was not measured.
+**The target of 60 s was missed on these 4 cores.** In the export, the api node's two threads each spend 1.3 s on a gigabyte, so one api node cannot serve the bundle in under 12 s.
 
-## Where the time goes
+## The limit
 
-- After the seal, `WindowSums.assessSlot` takes about 4 s on all cores. Saving the totals for later corrections takes about
-  4 s on one core, and publication waits for it. It could run by groups of slots, or after the publication.
-- `export` reads four files at once, but each with one request at a time. The dispatch payloads are 29% of the bundle, so they
-  probably finish last. Read-ahead within a file is the next step. Only one thread decrypts.
+| Step | Least work | Least time on 8 cores |
+|---|---|---|
+| Seal to statement | The last 45 s of readings, 90 million, and 130 MB of output to encode and hash | About 0.5 s |
+| Archive | Write 9 GB, and read it back. SHA-256 runs at 1.05 GB/s on a core here. | The disk's |
+| `export` | 9 GB through two TLS links and SHA-256, about 25 CPU s | 3 s, or 7 s at 10 Gbit/s |
+| `verify` | SHA-256 (9 s), decoding (8 ns a reading), and 60 bytes of memory traffic for each reading's sums (6 ns) | 8 s |
+
+## A sorted fleet hid the real cost
+
+Every earlier measurement enrolled its fleet in order of region. A real fleet, and the benchmark's, is in no such order. The sums had fast loops for a run of readings with one region, and a fleet-wide instruction, or none, made each
+run one reading long. A cluster of 2,000,000 with 60 s periods showed it, by taking 3.5 to 7 s for a thirtieth of the readings. `SyntheticFleet` now has both layouts.
+
+These are the nanoseconds that the sums take for a reading in `verify`, from a CPU profile of 240 million readings:
+
+| Design | Sorted, 40 regions | Shuffled, 330 regions |
+|---|---:|---:|
+| Runs of one region | 9.6 | 146 |
+| Blocks of 256 readings in any regions, with one loop for each array | 29 | 41 |
+| **The same without calls in the loops, and one pass for a block of one region** | 12 | 28 to 33 |
+| The same, with each batch divided into tiles of 6,000 to 24,000 readings that fit the cache | | 28 to 32 |
+
+The calls cost so much because the verifier's compiler options inline little. The tiles gained nothing, and were not kept. Probably a batch reads each cache line of its shard about once anyway: it has 40% of the shard's batteries.
+Getting nearer to the limit would need several batches for each pass over the arrays, or narrower arrays. That was not built.
+
+`verify` of the whole shuffled period on 4 cores fell from 137 s (539 CPU s) to 36 s (134 CPU s).
+
+## The other changes
+
+| Change | Why |
+|---|---|
+| The spool hashes payloads as they arrive, and keeps the hasher's state every 4 MiB | SHA-256 of the range files was 10.7 of the 20 CPU s that the profile showed after the seal. The cut is not known before the seal, so one running hash would not do. |
+| Corrections wait for their seal's revision 0 | In that cluster, three settlers shared 8 cores. Revision 0 took 14 and 19 s, and a correction was published 5 to 6 s before it. The gain was not measured. |
+| A backlog of over two minutes is summed on all replay threads | One thread needs 150 s for a period, and a seal would have waited for it after a restart. |
+| `export` starts with the largest file, has three ranges of each in flight, and uses three connections | The JDK's client decrypts a connection on one thread, and each file had one request at a time. |
+| The api node and the settler pass a chunk's array on without copies | Garbage collection was 30% of the api node's profile. |
+
+A wrong guess: an earlier profile blamed `WindowSums.assessSlot` and the saving of the totals, with 4 s each. They take 0.4 CPU s or less. That machine was overloaded.
+
+## Left as it is
+
+- `ReproducedFiles` computes one correction at a time, on all replay threads, in 1.2 s. An export asks for one bundle at a time.
+- `export` and `verify` do not overlap.
+- Three settlers upload the same files in the same order, so the archive can receive each three times.
+- The scrubber reads a whole seal at once, and then pauses to keep its average rate. After the first seal, that coincides with the first export.

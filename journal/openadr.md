@@ -27,6 +27,9 @@ so it includes the server's own delivery of the webhook. The aim of at most 50 m
 | Through OpenADR | 29 ms | 85 ms |
 | Direct API, at the same time | 9 ms | 24 ms |
 
+`rubicell-benchmarks/src/main/python/operator_benchmark.py` measures from the webhook's arrival, with two instances. With them and the whole cluster on 4 cores of a busy machine, the median was at most 150 ms and p99 between 1 and 5 s,
+against 18 and 112 ms directly. The aim is still not shown: it needs a run with idle cores.
+
 ## Rejected
 
 - **A state file, or a leader among the instances:** either needs its own recovery, and the journal already has every outcome.

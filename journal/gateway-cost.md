@@ -50,6 +50,9 @@ The second run had the busier machine. Figures are µs for a battery-second.
 The first run's variants are within the noise, and none was kept. The rest of the way from 35 is the stages, [G1 and the compiler's limits](jvm-tuning.md),
 delivery's own changes, and a machine that was less than half busy.
 
+**Released firmware,** on two gateways with 15,000 connections each (shared, one run), took 20.1 and 20.5 µs, of which the kernel 10.3, with 0.94 writes for a battery-second.
+`reading_ack_ms` p99 was 1,957.
+
 **Against FlashMQ.** `FanOutBenchmark --tls` ran both servers at the same time, each pinned to one CPU with 12,000 connections, a report each second and a setpoint
 every 8 s (shared, one run). The gateway's process took **14.8 µs** for a battery-second, and FlashMQ 1.27.3 took **35.9**. FlashMQ writes one PUBACK for each report and stores nothing.
 The gateway writes three together, and its figure leaves out the other roles.

@@ -45,5 +45,6 @@ One run of 10 s for each cell, on an otherwise idle machine. Cells are the other
 
 No leader changed in the later runs, and every instruction of the other identity was accepted. **But a flood can still delay an eighth of them beyond 500 ms.** In the last run of regional ceases, queue and commit each took at most 113 ms, and up to 1,127 were spent
 outside the leader's stages: in the benchmark's api node, or in the leader's socket. Which of the two was not traced.
+With 1,000,000 batteries on 6 gateways, the same flood kept the node thread as busy, but that time was at most 53 ms, and no answer took over 265. That points to the process that the api node shares with 168 gateways.
 
 **The cost.** A large batch of bookings is a flood too. It takes about twice as long as before, and another identity's instruction in its regions refuses the rest of it, where that instruction used to wait.

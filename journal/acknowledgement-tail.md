@@ -118,6 +118,6 @@ These variants ran the third trace under heavy load. All have the fix of the pro
 - **Not kept:** sending nothing while the queue exceeds 12 ms cost delivery 90 to 125 ms, and gained acknowledgements nothing. A jitter allowance of 1.5 instead of 2.5 gained about 10 ms, and doubled the expiries.
 
 **What stands in the way.** Where setpoints are in flight, the slowest 1% take 1.7 to 1.9 times their floor under light load. With 2.6% of round trips late, a fan-out of hundreds always has a missing answer, so the barrier
-waits for the longest window, which is about 1.6 round trips and 12 ms. At a utilization of 0.6, the links' round trips alone leave no room for 110 ms. These policies have not been timed in real processes.
+waits for the longest window, which is about 1.6 round trips and 12 ms. At a utilization of 0.6, the links' round trips alone leave no room for 110 ms. Real processes have run these policies only [together with others](stragglers.md#at-2000000-connections).
 
 **After a site's loss,** delivery's p99 of 3 to 9 s was not traced. A disconnected battery gets nothing until it reconnects, which takes over 4 s.

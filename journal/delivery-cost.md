@@ -96,3 +96,5 @@ a battery's readings name the older instruction until then, and `delivery_ms` wo
 
 **Behind hubs,** each instruction of a burst made a write of continuations. A late packet delays all behind it, so 7.3% of the setpoints expired. With a wait of 30 ms, 4.5% do, a hub gets 4 writes a second
 instead of 10, and delivery's p99 went from 308 to 298 ms. Waits of 20, 40 and 80 ms gave 279, 291 and 266, so one seed cannot rank them.
+
+One run of real processes on a busy machine, with 360,000 batteries behind hubs in 330 regions, took 1.02 gateway cores. That extrapolates to 5.7 for 2,000,000, against a target of 3.

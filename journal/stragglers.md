@@ -33,4 +33,15 @@ measure, because a straggler soon gets no setpoints, while its probes go on. The
 - **A busy fleet needs its stragglers.** In `emergency`, the changes fell on the others' longest links, whose windows are worse than a straggler's stalls.
 - **Moving its connections** was not tried. That costs handshakes on hosts that may be next to stall.
 
-The rule has been measured only in this model.
+## At 2,000,000 connections
+
+Each row is the first 40 s of one run of `stress`, on other hosts, which withheld similar amounts of CPU. The last build also has the [changes to windows](acknowledgement-tail.md#queueing-is-no-jitter).
+
+| Build | Barrier of the typical instruction, ms | Of the slowest 1% | No wait, of 4,000 | Most held by one gateway | Acknowledgement p50; p99 |
+|---|---|---|---|---|---|
+| Without quiet regions | 71 | 240 | 23 | | 105; 275 |
+| With them | 97 | 160 | 513 | 555 | 136; 415 |
+| With stragglers too | 15 | 145 | 2,283 | 82 | 80; 355 |
+
+**The p99 did not improve on the first run.** In both later ones, the slowest 1% spent 180 to 200 ms in the leader's queue and split, and the last run's typical commit took 39 ms instead of 18.
+That was not traced here. The journal had 39 other entries a second against 43, so changes of priority did not multiply them.

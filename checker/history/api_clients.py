@@ -32,6 +32,8 @@ CLIENT_REGIONS = {SINGLE_NODE: ["south", "west"], TWO_NODE: ["north", "east", "r
 CLIENT_REGIONS |= {BOOKING: ["booked-a", "booked-b", "booked-c"], CALM: ["calm-a", "calm-b", "calm-c"]}
 BURST_RATES_HZ = {SINGLE_NODE: 11.1, TWO_NODE: 22.2, BOOKING: 3, CALM: 0.4}  # Over 2,000 a minute in total.
 IDLE_RATES_HZ = {SINGLE_NODE: 3, TWO_NODE: 3, BOOKING: 1.5, CALM: 0.4}
+FLOODED_REGIONS = [*CLIENT_REGIONS[BOOKING], "north", "south", "east"]
+MAX_BATCH_SIZE = 200
 RESOLUTION_TIMEOUT_S = 120
 ISSUE_TIME_STEP_MS = 500  # Of the clients with sequences, so that many requests have equal issue times.
 SLOW_PREFIXES = ("booked", "calm", "steady")
@@ -211,6 +213,27 @@ class BookingOperator(GridOperator):
         self.recent_submissions = (self.recent_submissions + submissions)[-15:]
         self.start_task(self.submit_batch(submissions) if submissions[1:] else self.submit_instruction(submissions[0]))
         self.start_task(self.look_up_status(self.generator.choice(self.recent_submissions)))
+
+    async def send_flood(self) -> None:
+        """Submits batches at once, each for a region of its own, that exceed the leader's bound on one backlog."""
+        now_ms, batches = int(get_time() * 1000), []
+        for region_id in FLOODED_REGIONS:
+            power_w, start_at_ms = self.choose_power_w([region_id], 0.02), now_ms + 2000
+            batches.append(
+                [
+                    self.create_instruction(
+                        f"flood-{now_ms}-{region_id}-{index}",
+                        now_ms,
+                        [region_id],
+                        start_at_ms + 1000 * (index % 8),
+                        power_w + index,
+                        1,
+                    )
+                    for index in range(MAX_BATCH_SIZE)
+                ]
+            )
+            self.history.submissions += batches[-1]
+        await asyncio.gather(*map(self.submit_batch, batches))
 
     async def look_up_status(self, submission: Submission) -> None:
         client = self.generator.choice(self.clients)

@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from .api_clients import GridOperator
+from .api_clients import BookingOperator, GridOperator
 from .cluster import ALL_NODES, API_NODES, GATEWAY_NODES, JOURNAL_NODES, REPLICA_NODES, SETTLER_NODES, Cluster
 from .journal import read_replica_hashes
 from .records import CLOSE_GRACE_S, PERIOD_S, DiskSample, Fault, History, QuorumLoss, get_time
@@ -71,6 +71,7 @@ class FaultInjector:
             "gateway_long_pause": lambda: self.pause_nodes([self.generator.choice(GATEWAY_NODES)], 9),
             "gateway_starved": lambda: self.starve_nodes([self.generator.choice(GATEWAY_NODES)]),
             "all_gateways_starved": partial(self.starve_nodes, GATEWAY_NODES),
+            "operator_flood": next(item for item in operators if isinstance(item, BookingOperator)).send_flood,
             "api_kill": partial(self.restart_nodes, API_NODES[:1]),
             "api_pause": partial(self.pause_nodes, API_NODES[:1], 3),
             "settler_disk_loss": lambda: self.restart_nodes([self.generator.choice(SETTLER_NODES)], self.choose_loss()),

@@ -61,7 +61,10 @@ def get_power_signs(journal: Journal, span: Span) -> set[int]:
 def can_increase_deficit(
     journal: Journal, model: SpanModel, submission: Submission, refusal: Refusal, region_ids: list[str]
 ) -> bool:
-    """IN17: returns whether submission displaces power opposite to that of the later booking in refusal.detail."""
+    """IN17: returns whether submission displaces power opposite to that of the later booking in refusal.detail.
+
+    A level of 0 W displaces the homes' own use, whose sign this check does not know.
+    """
     start_ms = submission.start_at_ms
     if start_ms is None or start_ms <= refusal.time_ms or refusal.available_w != 0:
         return False
@@ -69,7 +72,7 @@ def can_increase_deficit(
     booking = JournalInstruction(*identity, region_ids, [], start_ms=start_ms, profile=submission.profile)
     named_indexes = {entry.index for entry in journal.instructions if f"'{entry.instruction_id}'" in refusal.detail}
     for region_id in region_ids:
-        displaced_signs: set[int] = set()
+        displaced_signs = set() if any(power_w for _, power_w in submission.profile) else {-1, 1}
         for span in model.get_region_spans(region_id, refusal.index):
             remainder, displaced = cut_span(span, booking)
             displaced_signs |= get_power_signs(journal, displaced)

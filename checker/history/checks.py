@@ -6,7 +6,7 @@ import struct
 from collections import Counter, defaultdict
 from hashlib import sha256
 
-from . import booking_checks, delivery_checks, meter_corrections, payout, restrictions, statement_checks
+from . import booking_checks, delivery_checks, meter_corrections, payout, restrictions, statement_checks, telemetry
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import (
     CEASE_PROFILE,
@@ -346,6 +346,10 @@ CHECKS = [
     restrictions.check_restrictions,
     restrictions.check_reserves,
     meter_corrections.check_meter_corrections,
+    telemetry.check_streams,
+    telemetry.check_levels,
+    telemetry.check_metered_power,
+    telemetry.check_declarations,
     check_quorums,
     check_readings,
     check_rulesets,

@@ -4,7 +4,16 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-from . import booking_checks, checks, delivery_checks, meter_corrections, payout, restrictions, statement_checks
+from . import (
+    booking_checks,
+    checks,
+    delivery_checks,
+    meter_corrections,
+    payout,
+    restrictions,
+    statement_checks,
+    telemetry,
+)
 from .api_clients import TWO_NODE
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import Delivery, Journal, Split
@@ -115,6 +124,7 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     yield "PO_WRONG_PAYOUT", payout.check_payout, replace(journal, statements=odd_periods)
     yield from generate_booking_mutations(history, journal)
     yield from generate_delivery_mutations(history, journal)
+    yield from generate_telemetry_mutations(history)
     if history.restrictions:
         yield from generate_administration_mutations(history, journal)
 
@@ -251,6 +261,25 @@ def generate_administration_mutations(history: History, journal: Journal) -> Ite
     yield "MC_WRONG_ENTRIES", meter_corrections.check_meter_corrections, replace(history, meter_corrections=rejected)
     uncorrected = [entry for entry in journal.market_entries if entry.entry_type != 68]
     yield "P3_WRONG_TOTAL", statement_checks.check_statements, replace(journal, market_entries=uncorrected)
+
+
+def generate_telemetry_mutations(history: History) -> Iterator[Mutation]:
+    samples = history.telemetry_streams[0]
+
+    def alter_member(name: str, change: int) -> History:
+        altered = [
+            sample | {"regions": [region | {name: region.get(name, 0) + change} for region in sample["regions"]]}
+            for sample in samples
+        ]
+        return replace(history, telemetry_streams=[altered, samples])
+
+    yield "TL_NO_SAMPLES", telemetry.check_streams, replace(history, telemetry_streams=[[]])
+    yield "TL_WRONG_ORDER", telemetry.check_streams, replace(history, telemetry_streams=[samples + samples[-1:]])
+    yield "TL_SAMPLES_DIFFER", telemetry.check_streams, alter_member("stored_wh", 1)
+    yield "TL_WRONG_LEVEL", telemetry.check_levels, alter_member("instructed_w", 3)
+    yield "TL_WRONG_POWER", telemetry.check_metered_power, alter_member("metered_w", 100_000)
+    late = [replace(sample, sent_at=sample.sent_at + 1802) for sample in history.declaration_samples]
+    yield "TL_WRONG_DECLARATION", telemetry.check_declarations, replace(history, declaration_samples=late)
 
 
 def run_self_test(history: History, journal: Journal, report: Report) -> None:

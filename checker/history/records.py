@@ -249,6 +249,8 @@ class History:
     load_averages: list[float] = field(default_factory=list)
     events: list[Json] = field(default_factory=list)
     region_samples: list[Attempt] = field(default_factory=list)
+    telemetry_streams: list[list[Json]] = field(default_factory=list)
+    declaration_samples: list[Attempt] = field(default_factory=list)
     downloads: list[Download] = field(default_factory=list)
     listing_times: list[float] = field(default_factory=list)
     rulesets: list[tuple[int, Json]] = field(default_factory=list)  # (effective_period, ruleset)

@@ -37,6 +37,7 @@ from .fleet import FleetProcess, Outage, create_enrolments
 from .meter_corrections import correct_meters
 from .records import PERIOD_S, Enrolment, History, get_time
 from .restrictions import change_restrictions
+from .telemetry import follow_telemetry, sample_declarations
 
 FLEET_PROCESS_COUNT = 2
 STATEMENT_TIMEOUT_S = 100
@@ -115,7 +116,14 @@ async def run_clients(
     async with asyncio.TaskGroup() as group:
         observers = [
             group.create_task(observe(cluster, history))
-            for observe in (download_statements, follow_events, sample_regions, sample_schedules)
+            for observe in (
+                download_statements,
+                follow_events,
+                follow_telemetry,
+                sample_declarations,
+                sample_regions,
+                sample_schedules,
+            )
         ]
         senders = [group.create_task(grid_operator.send_instructions()) for grid_operator in operators]
         observers.append(group.create_task(change_ruleset(cluster, history, options.duration_s / 2)))

@@ -88,6 +88,24 @@ Separate scripts, which are not kept, used running clusters as their users would
 | Upgrades from the three releases, then late readings and a restore; an unmounted archive; an abandoned restore | Old statements were unchanged, and the totals were those of the acknowledged readings |
 | Limits, reserves and opt-outs with homes, at the whole offer in each direction, then a restore; 24 spellings of their file | Every level was exact. Each file gave the clean result or an error that named the cause, except that a misspelt limit column is only listed in `ignored_columns` |
 
+## Telemetry, floods and the faster barrier
+
+The checker now also follows the telemetry, fetches declarations, submits a flood of 1,200 bookings, and divides TLS records at random bytes. These runs had 150 batteries, on 4 CPUs of a shared host.
+
+| Commit | Options | Accepted | Readings | Result |
+|---|---|---:|---:|---|
+| `90bee86a` | `--seed 110801`, 14 faults of the dispatch leader | 4,518 | 27,320 | No violation |
+| `4c16f195` | `--seed 110802`, 11 faults, most of them of gateways | 4,519 | 28,303 | None of P2 or P3. Two instructions were unsent for over 3 s, beside a starved or a paused gateway. The feed missed the latter, because two confirmed holds of 0 W counted as its power. A third report was the checker's |
+| After `5bfa3611` | `--seed 110803`, a flood and six other scenarios | 2,827 | 20,059 | Three spans were unsent for over 3 s just after the start, at a load average of 163 to 240. The leader had stalled before the flood began. The self-test detected all 100 mutations |
+
+| Separate trial | Result |
+|---|---|
+| `BatteryClient` is killed nine times, with other devices each time, and bytes are appended to its outbox | Those bytes destroyed the last synced reading. Nothing else was lost |
+| A cancellation after its batteries went offline | It had no event |
+| 97 bookings at up to the whole offer, on 24 random fleets. In half of them, a fifth of the batteries went offline | Each was delivered to 99%, or its schedule showed missing energy beforehand |
+| Random OpenADR events from a separate server, with killed instances and leaders | Schedules and limits equalled those of the priority rule in all 25 rounds |
+| A rotation of the authority under dispatch, with a node down and a revoked operator | All 257 instructions were accepted, and the old and revoked certificates were refused |
+
 ## Review of changed tests
 
 | Change | Verdict |

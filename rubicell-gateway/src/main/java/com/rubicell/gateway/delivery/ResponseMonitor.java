@@ -338,6 +338,10 @@ final class ResponseMonitor extends FailureDetector {
     maxCommandWatts = Math.max(maxCommandWatts, watts);
     nextMinWatts = Math.min(nextMinWatts, watts);
     nextMaxWatts = Math.max(nextMaxWatts, watts);
+    // An unknown home asks for some power, so the readings of a hold at 0 W must not describe it.
+    if (!isHeld && !hasHomePower) {
+      maxCommandWatts = Math.max(maxCommandWatts, MIN_WATTS);
+    }
   }
 
   /** A large loss may be a limit, which a command below the output, or against it, escapes. */

@@ -119,6 +119,16 @@ class ResponseMonitorTest {
     }
   }
 
+  @Test
+  void takesAHoldAtZeroForNoHome() {
+    recordReadings(60, 0, 0);
+    for (int elapsed = 1; elapsed <= 30; elapsed++) {
+      recordReadings(1, elapsed % 6 == 0 ? 3_600 : 0, ResponseMonitor.RELEASED);
+      assertTrue(elapsed > 12 || !monitor.hasHomePower, "second " + elapsed);
+    }
+    assertEquals(600, monitor.homeWatts, 150);
+  }
+
   /** A setpoint that equals the home power shows no response time. */
   @Test
   void findsWithinTheUsualResponseTimeThatAHomeHasChanged() {

@@ -28,7 +28,7 @@ so it includes the server's own delivery of the webhook. The aim of at most 50 m
 | Direct API, at the same time | 9 ms | 24 ms |
 
 `rubicell-benchmarks/src/main/python/operator_benchmark.py` measures from the webhook's arrival, with two instances. With them and the whole cluster on 4 cores of a busy machine, the median was at most 150 ms and p99 between 1 and 5 s,
-against 18 and 112 ms directly. The aim is still not shown: it needs a run with idle cores.
+against 18 and 112 ms directly. The aim is still not shown. Those cores were saturated: the server took 0.8 of one, and the instances 0.3 and 1.0. They ran with ZGC and lower compile thresholds, which showed no gain and were not kept.
 
 ## Rejected
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +77,22 @@ class InstructionFloodTest {
     releaseFlood();
 
     assertTrue(awaitIndex(flood.getLast()) < awaitIndex(other));
+  }
+
+  /** The client sends each request through two api nodes. */
+  @Test
+  void copiesOfAnOrdinaryBacklogAreNoFlood() {
+    var requests = IntStream.range(0, 500).mapToObj(i -> createRequest("f" + i, "south")).toList();
+    var copies =
+        requests.stream()
+            .flatMap(request -> Stream.of(request, request))
+            .map(request -> submit("operator:flood", request, "first"))
+            .toList();
+    cluster.runForMillis(5);
+    var other = submitOther(createRequest("other", "south"), "first");
+    releaseFlood();
+
+    assertTrue(awaitIndex(copies.getLast()) < awaitIndex(other));
   }
 
   @ParameterizedTest

@@ -48,6 +48,10 @@ final class FloodControl {
   private final SetpointBudget budget;
   private final Runnable resumeListener;
   private final Map<Source, Backlog> backlogBySource = new LinkedHashMap<>();
+
+  /** The client sends each request through two api nodes, and only one copy is decided. */
+  private final Map<String, QueuedSubmission> countedCopyById = new LinkedHashMap<>();
+
   private int floodCount;
   private long pauseNanos;
   private boolean isPaused;
@@ -61,14 +65,18 @@ final class FloodControl {
   void addItem(QueuedSubmission item) {
     Backlog backlog = backlogBySource.computeIfAbsent(Source.of(item), _ -> new Backlog());
     backlog.itemCount++;
-    backlog.setpointCount += item.getSetpointCount();
+    if (countedCopyById.putIfAbsent(item.getId(), item) == null) {
+      backlog.setpointCount += item.getSetpointCount();
+    }
   }
 
   /** A backlog becomes a flood only here, so nothing passes its first cease. */
   void removeItem(QueuedSubmission item) {
     Source source = Source.of(item);
     Backlog backlog = Objects.requireNonNull(backlogBySource.get(source));
-    backlog.setpointCount -= item.getSetpointCount();
+    if (countedCopyById.remove(item.getId(), item)) {
+      backlog.setpointCount -= item.getSetpointCount();
+    }
     backlog.itemCount--;
     backlog.wasLarge |= backlog.setpointCount > budget.getMaxBacklogCount() / 4;
     if (!backlog.isFlood && backlog.setpointCount > budget.getMaxBacklogCount()) {

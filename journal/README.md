@@ -96,6 +96,7 @@ named `collected-*` hold the smaller ones of an area.
 
 ## Operations
 
+- [Changing a journal's voters](membership.md)
 - [Replacing the authority](authority-rotation.md)
 - [Publication, the archive and restore](settlers-and-archive.md)
 - [Keeping published bytes](archive-integrity.md)

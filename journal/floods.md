@@ -48,3 +48,11 @@ outside the leader's stages: in the benchmark's api node, or in the leader's soc
 With 1,000,000 batteries on 6 gateways, the same flood kept the node thread as busy, but that time was at most 53 ms, and no answer took over 265. That points to the process that the api node shares with 168 gateways.
 
 **The cost.** A large batch of bookings is a flood too. It takes about twice as long as before, and another identity's instruction in its regions refuses the rest of it, where that instruction used to wait.
+
+## Copies counted twice
+
+On [separate hosts](where-the-time-goes.md), the ordinary workload then waited in the leader's queue: 121 ms at p99, against 6 before. The longest waits followed a fleet-wide instruction, and were its split
+plus about 175 ms, whatever its commit took. That fits a flood's pause of 80 ns for each of 2,000,000 setpoints. The client sends each request through two api nodes, so one fleet-wide
+instruction filled the whole bound, and any other request made a flood. A backlog now counts one copy of each id.
+
+**Wrong guesses:** cold splits after a handover, and the bound on unapplied setpoints. `LeaderBenchmark` showed neither the pause nor that bound, because it sends one copy.

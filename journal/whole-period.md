@@ -64,6 +64,11 @@ Getting nearer to the limit would need several batches for each pass over the ar
 
 A wrong guess: an earlier profile blamed `WindowSums.assessSlot` and the saving of the totals, with 4 s each. They take 0.4 CPU s or less. That machine was overloaded.
 
+## With all changes
+
+One run of `whole-period` had a shuffled fleet, one settler and an archive directory, on 16 shared CPUs. From the seal to the published statement took 5.9 s, and archiving 120 s.
+On 8 of those CPUs, `export` took 42.6 s, with 48 CPU s in the client, 57 in the api node and 76 in the settler. `verify` took 42.8 s and 205 CPU s. Together they miss the target of 60 s.
+
 ## Left as it is
 
 - `ReproducedFiles` computes one correction at a time, on all replay threads, in 1.2 s. An export asks for one bundle at a time.

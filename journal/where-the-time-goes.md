@@ -22,7 +22,7 @@ The limits are counted as follows.
 | Gateways' CPU: 29 cores | 14.5 µs for a battery-second, which a server without Rubicell's logic takes for the same TLS traffic |
 | Reconnection: 8.4 s | 2 s to detect silence, and 5,950 handshakes of 0.8 ms for each gateway, on the 0.74 of its core that 17,860 batteries leave at that cost |
 
-## Before this round of speed work, at `15f45ccb`
+## First run, at `15f45ccb`
 
 One machine that lost 45% of its CPU in a test of 5 s was replaced, and none was left out. The hosts withheld 41 to 63 of the 528 cores. None of the 15,000 instructions was refused.
 The histories were not checked. Seven hosts have no thread samples after 90 s, through a race in the sampler.
@@ -35,7 +35,7 @@ The histories were not checked. Seven hosts have no thread samples after 90 s, t
 | The leader, no fault | | Tasks take up to 28 ms | Its node thread: 0.32 computing, 0.09 sending, 0.10 waiting for a CPU, and the rest waiting for requests. Its link threads take 0.74 cores, the report worker 0.41 and the collector 0.21 | |
 | An instruction in the 2 s after the loss | 250 ms, one window | 136; 295 ms | Slowest: barrier 143, client 74, commit 55 | The election, and the silent gateways' window |
 | An instruction during reconnection | 7; 95 ms | 168; 299 ms | Typical: barrier 128 | Setpoints queue in busy gateways |
-| Reconnection of 99% of a host's batteries | 8.4 s | 36; 72; 109 s, and 8 s on the best host | Of a gateway's core in the first 20 s: 0.32 computing, 0.22 sending, 0.19 handshakes, 0.11 collecting. Handshakes waited for the CPU throughout | Slower machines (correlation 0.54) and withheld CPU (0.59). Then waiting: completions cluster at 19, 36, 56 and 72 s, which is the clients' cycle of timeout and backoff |
+| Reconnection of 99% of a host's lost batteries | 8.4 s | 38; 71; over 110 s, and 13 s on the best host | Of a gateway's core in the first 20 s: 0.32 computing, 0.22 sending, 0.19 handshakes, 0.11 collecting. Handshakes waited for the CPU throughout | Slower machines (correlation 0.54) and withheld CPU (0.59). Then waiting: completions cluster at 19, 36, 56 and 72 s, which is the clients' cycle of timeout and backoff |
 | An instruction in the 20 s after the return | 7; 95 ms | 175; 372 ms | Slowest: barrier 252, commit 97 | Cold gateways take batteries, and cannot send their setpoints within the window |
 | Seal to statement, for 60 s of readings | | 3.5 to 7 s, and 14 and 19 s after the fault | Computing: three settlers shared one machine | More work: a correction of the previous period comes first |
 
@@ -45,3 +45,66 @@ The whole run acknowledged in 121 ms at p50, 312 at p99 and 387 at most. Three c
 - **Gateways are busy.** At 2.5 times the limit they leave too little for handshakes, so their cost decides the reconnection too. For a battery-second they received 1.14 packets, and made 0.52 writes with 0.16 setpoints.
   A fifth of the process is fixed cost: the links to other nodes, and timers.
 - **The tail of reconnection is the clients' retry cycle.** At 35 s, 60,000 batteries were still out, while the rate of handshakes had fallen to a third.
+
+## Two runs in between
+
+Both had the same workload on new machines, none of which was left out. In both, the leadership had moved before the fault, so the lost site was not the leader's. Neither has a history check:
+the first was stopped early, and the check of the second had not ended after 8 minutes in 26 GB.
+
+| | `50d1acc0` | `5bfa3611` |
+|---|---|---|
+| What had changed | [Quiet regions](quiet-regions.md), [batches and prefetching](gateway-cost.md), [G1](jvm-tuning.md), the clients' backoff, [floods](floods.md) | [Stragglers](stragglers.md), windows that follow queueing, shedding for metering |
+| Cores withheld | 51 to 84 | 53 to 92 |
+| Server cores before the fault | 65 to 74 | 57 to 67 |
+| Node thread: half; 90%; last host, µs | 26; 31; 48 | 25; 28; 33 |
+| An instruction, no fault: typical; slowest 1%, ms | 136; 491 | 81; 421 |
+| The typical one's barrier; commit; client and api node | 97; 19; 19 | 15; 39; 23 |
+| Longest acknowledgement | 578 | 566 |
+| Reconnection: half; 90%; last host, s | 18; 42; 100 | 17; 29; 65 |
+
+They found three hard cases.
+
+- **One stalled shard disconnected batteries everywhere.** Two metering hosts lost half of their CPU, and one shard fell behind for the last 33 s. Every gateway then moved its clients to others that had the same problem,
+  and over 100,000 batteries went offline. A gateway now asks its peers first. Why that shard did not catch up, and changed its leader five times, is still open.
+- **One slow gateway set everyone's latency.** A host that had lost 5 of its 8 cores held 1,480 of 4,000 barriers, even with quiet regions. With the rule for stragglers, the worst host held 120.
+- **Flood control paced an ordinary operator,** because it [counted both copies of a request](floods.md#copies-counted-twice). Every acknowledgement over 500 ms in the second run had waited over 200 ms in the queue.
+
+In the first of them, the servers were stopped a second before the workload ended, so its last 81 instructions failed and are not counted.
+
+**A wrong measure:** a gateway's `connections` include those that wait for a handshake, which made reconnection seem up to 10 s shorter. The tables count accepted connections.
+
+## Homes, at `9ddf215e`
+
+`evening` ran for 200 s with 4,200 zones and 40,593 restrictions. A site was silent from 100 s to 150 s. The history check passed, and counted 626,677,395 readings. The hosts withheld 32 to 57 cores.
+
+| Phase | Limit | Half; 90%; last host, or typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| An instruction, no fault; 330 of the 379 came in one second | 7; 95 ms | 44; 264 ms | Typical: client and api node 22, commit 19, queue 3, barrier 1 | Setpoints in flight |
+| Gateways, no fault | 29 cores | 37 to 48 cores. Node thread: 18; 20; 24 µs | Of a gateway's core: 0.11 computing, 0.11 sending | Slower machines |
+| Reconnection | 8.4 s | 13; 19; 29 s | 0.17 computing, 0.17 sending, 0.23 handshakes, 0.07 compiling and collecting | Withheld CPU |
+
+The output's error at p99 was 0.55% to 0.9% in each 10 s before the fault, 3.6% and 2.8% from 110 s to 130 s, and 1.4% while the batteries moved back.
+
+## Last run, at `bb556032`
+
+The workload is that of the first run, and no machine was replaced or left out. The hosts withheld 47 to 62 cores. The leader's site was lost, and the only election took 87 ms.
+**None of the 15,000 instructions was refused, and they took 45 ms at p50, 240 at p99 and 354 at most.** One slow host had connected only 83% of its batteries when the workload began.
+
+| Phase | Limit | Half; 90%; last host, or typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| First connection | 10 s | 54; 71; 185 s | Not sampled | A slower machine |
+| An instruction, no fault | 7; 95 ms | 35; 249 ms | Typical: commit 14, client and api node 14, barrier 8, queue and split 0.6. Slowest: barrier 198 | Waiting for setpoints in flight, in 33 of the slowest 40 |
+| Gateways, no fault | 29 cores | 52 to 60 cores. Node thread: 24; 30; 38 µs, and 19 on the best host | Of a gateway's core: 0.15 computing, 0.15 sending, 0.02 compiling, no disk, and the rest idle | Slower machines |
+| An instruction in the 2 s after the loss | 250 ms | 72; 254 ms | Slowest: barrier 123, commit 74, queue 33 | The election, and the silent gateways' window |
+| An instruction during reconnection | 7; 95 ms | 72; 254 ms | Typical: barrier 26, commit 23, client and api node 20 | Setpoints in flight |
+| Reconnection of 99% of a host's lost batteries | 8.4 s | 17; 25; over 110 s, and 11 s on the best host. The second slowest took 34 s | Of a gateway's core in the first 20 s: 0.21 computing, 0.22 sending, 0.26 handshakes, 0.09 compiling and collecting. Handshakes waited for the CPU | Slower machines, and withheld CPU. The last is the host that connected late |
+| An instruction in the 20 s after the return | 7; 95 ms | 46; 270 ms | Slowest: barrier 236 | Cold gateways report late |
+
+## What stands in the way
+
+| Measure | Against its limit | The obstacle, and the measurement |
+|---|---|---|
+| Gateways' CPU | 1.8 to 2.1 times | Half of the node thread is the kernel, for 1.1 packets received and 0.5 writes in a battery-second. Fewer packets would change the protocol. [The budget](gateway-cost.md#the-budget-and-what-stands-in-the-way) has the rest |
+| Reconnection | 2 times for half of the hosts, and 3 for 90% | CPU. Serving its batteries takes 0.43 of a gateway's core, where the limit assumes 0.26 |
+| The typical acknowledgement | 5 times | 28 ms in the commit and the api hop, which take 6.5 ms on one machine. The tunnels and withheld CPU are the likely cause, but no hop has been timed. That is the next measurement |
+| The slowest 1% | 2.6 times | One late answer among many setpoints holds a barrier for its whole window, and 2.5% of setpoints expire |

@@ -88,7 +88,7 @@ The output's error at p99 was 0.55% to 0.9% in each 10 s before the fault, 3.6% 
 ## Last run, at `bb556032`
 
 The workload is that of the first run, and no machine was replaced or left out. The hosts withheld 47 to 62 cores. The leader's site was lost, and the only election took 87 ms.
-**None of the 15,000 instructions was refused, and they took 45 ms at p50, 240 at p99 and 354 at most.** One slow host had connected only 82% of its batteries when the workload began.
+**None of the 15,000 instructions was refused, and they took 45 ms at p50, 240 at p99 and 354 at most.** The history check passed, and counted 573,921,727 readings. One slow host had connected only 82% of its batteries when the workload began.
 
 | Phase | Limit | Half; 90%; last host, or typical; slowest 1% | Where the time went | Why the last were last |
 |---|---|---|---|---|

@@ -167,7 +167,8 @@ class BookingScheduleTest {
     requireAccepted(
         createConstant("charge", "energy", -5_000, 3600)
             .withStartAt(start.plus(Duration.ofHours(10))));
-    assertEquals(4_500, fetchExportWatts("energy", start.plus(Duration.ofHours(24))));
+    // The energy allows 4,500 W, and an offer beside over 8 flows keeps a margin of 0.2%.
+    assertEquals(4_491, fetchExportWatts("energy", start.plus(Duration.ofHours(24))));
     assertEquals(
         List.of(new BookingAtRisk("energy-7", "energy", 500)),
         requireAccepted(createConstant("urgent", "energy", 1_000, 1800)).listBookingsAtRisk());

@@ -227,7 +227,7 @@ final class ChainCheck {
             .toList();
     if (comparison.result().isMatch() && comparison.hasVerifiedEntries()) {
       finish();
-    } else if (state.replicas.size() - differingPeers.size() < state.getMajority()) {
+    } else if (!state.hasQuorum(each -> !differingPeers.contains(state.replicas.get(each)))) {
       throw new IllegalStateException(
           "the log of "
               + state.environment.getNodeId()
@@ -241,9 +241,15 @@ final class ChainCheck {
 
   /** Lagging peers count once another peer shares an entry with this log. */
   private boolean hasMajority() {
-    long sharedCount = countResults(Result.SHARED_ENTRY);
-    long laggingCount = sharedCount > 0 ? countResults(Result.LAGGING) : 0;
-    return 1 + sharedCount + laggingCount + countResults(Result.COMPATIBLE) >= state.getMajority();
+    boolean countsLagging = countResults(Result.SHARED_ENTRY) > 0;
+    return state.hasQuorum(
+        replica -> {
+          Comparison peer = comparisons.get(state.replicas.get(replica));
+          return replica == state.self
+              || (peer != null
+                  && (peer.result().isMatch()
+                      || (countsLagging && peer.result() == Result.LAGGING)));
+        });
   }
 
   private long countResults(Result result) {

@@ -186,13 +186,17 @@ final class Consensus {
   }
 
   Admission getAdmission() {
-    if (leadership == null || !established || retiring) {
+    if (leadership == null || !established || isLeaving()) {
       return Admission.NOT_LEADER;
     }
     if (exceedsPendingLimit(getCompletedIndex())) {
       return Admission.OVERLOADED;
     }
     return leadership.hasDiskSpace() ? Admission.OPEN : Admission.DISK_FULL;
+  }
+
+  private boolean isLeaving() {
+    return retiring || !state.getMembership().hasVoter(state.self);
   }
 
   private boolean exceedsPendingLimit(long completedIndex) {
@@ -284,6 +288,9 @@ final class Consensus {
     if (sender.term() > state.getTerm()) {
       state.saveTerm(sender.term(), VoterState.NO_VOTE);
       stepDown();
+    }
+    if (state.getMembership(sender).isNewerThan(state.getMembership())) {
+      state.saveMembership(state.getMembership(sender));
     }
     for (int replica = 0; replica < state.replicas.size(); replica++) {
       if (sender.incarnations()[replica] > state.getIncarnation(replica)) {
@@ -451,6 +458,7 @@ final class Consensus {
       recovery.handleTick();
       election.handleTick();
     } else if (leadership.hasResponsiveMajority() && !state.log.isDiskExhausted()) {
+      leadership.getMembershipChange().advance();
       leadership.startRound();
       recordLeaderCommitIndex(state.log.getCommitIndex());
       checkLeadershipEstablished();
@@ -495,7 +503,7 @@ final class Consensus {
    */
   private void transferLeadershipIfNeeded() {
     if (leadership == null
-        || !(retiring
+        || !(isLeaving()
             || state.log.isDiskLow()
             || (leadership.isStartOverdue() && (established ? isLagging() : applier.hasBacklog()))
             || exceedsPendingLimit(state.log.getDurableIndex()))) {
@@ -507,8 +515,8 @@ final class Consensus {
     if (successor != ReplicaState.NO_REPLICA) {
       transferLeadership(
           successor,
-          retiring
-              ? "this replica is stopping"
+          isLeaving()
+              ? "this replica is stopping, or no longer votes"
               : "its own disk is full or behind, or it has not applied its log");
     }
   }
@@ -689,7 +697,8 @@ final class Consensus {
             state.log.isDiskCritical(),
             entryDelay.getDelayMillis(state.getRunningNanos()),
             retiring || !state.isPreparedToLead || applier.hasBacklog() || isLagging(),
-            state.log.isDiskExhausted()));
+            state.log.isDiskExhausted(),
+            state.isMembershipDurable()));
   }
 
   private void handleCommit() {

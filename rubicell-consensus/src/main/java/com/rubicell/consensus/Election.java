@@ -139,6 +139,7 @@ final class Election {
   private boolean canCampaign() {
     return (state.getRole() == ReplicaRole.FOLLOWER || state.getRole() == ReplicaRole.CANDIDATE)
         && !candidacyDisabled
+        && state.getMembership().hasVoter(state.self)
         && !state.log.isDiskExhausted();
   }
 
@@ -206,9 +207,9 @@ final class Election {
         || state.getLastPosition().isAfter(request.lastPosition())) {
       return;
     }
-    if (request.sender().term() < state.getTerm()) {
-      state.sendMessage(
-          peer, new ReplicaClockSample(state.createSenderState())); // Carries the term.
+    if (request.sender().term() < state.getTerm()
+        || state.getMembership().isNewerThan(state.getMembership(request.sender()))) {
+      state.sendMessage(peer, new ReplicaClockSample(state.createSenderState())); // Carries both.
     } else if (request.preVote()) {
       handlePreVoteRequest(peer, request);
     } else {
@@ -279,7 +280,7 @@ final class Election {
       lastRoundNanos = roundNanos;
     }
     grants.add(replica);
-    if (grants.size() < state.getMajority() || !grants.contains(state.self)) {
+    if (!state.hasQuorum(grants::contains) || !grants.contains(state.self)) {
       return;
     }
     if (phase == Phase.PRE_VOTE) {

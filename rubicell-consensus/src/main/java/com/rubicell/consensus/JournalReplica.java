@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.Entry;
@@ -121,6 +122,26 @@ public final class JournalReplica implements ReplicatedJournal {
    */
   public ResumeResult resumeFromDisk(String caller, String reason) {
     return getConsensus().resumeFromDisk(caller, reason, chainCheck);
+  }
+
+  /**
+   * Starts to make {@code replica} a voter, or to remove it from the voters. A replica that does
+   * not vote still gets every entry. Repeat the call, also on a later leader, until it returns
+   * true.
+   *
+   * @throws IllegalStateException unless {@link #isLeader}
+   */
+  boolean changeVoter(NodeId replica, boolean isVoter) {
+    int index = state.replicas.indexOf(replica);
+    if (index < 0) {
+      throw new IllegalArgumentException(
+          replica + " must be one of the replicas " + state.replicas);
+    }
+    return getLeadership().getMembershipChange().requestChange(index, isVoter);
+  }
+
+  Membership getMembership() {
+    return state.getMembership();
   }
 
   private void waitForSuccessor(long timeoutNanos, Runnable completion) {

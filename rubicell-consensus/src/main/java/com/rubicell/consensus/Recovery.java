@@ -92,7 +92,7 @@ final class Recovery {
     if (state.log.getVoterState().blank()) {
       return Optional.of("it started on an empty disk");
     }
-    int requiredCount = state.getMajority() - 1;
+    int requiredCount = (Integer.bitCount(state.getMembership().newVoters()) - 1) / 2;
     long peerCount = undecidedPeerCount + answeredPeers.stream().filter(isReachable::test).count();
     return peerCount < requiredCount
         ? Optional.of(peerCount + " of the " + requiredCount + " required peers have answered it")
@@ -181,10 +181,14 @@ final class Recovery {
         peer -> !responses.containsKey(peer));
   }
 
+  private boolean isRecoveryQuorum(IntPredicate isMember) {
+    return state.replicas.size() == 1
+        || state.getMembership().intersectsEveryMajority(state.selectReplicas(isMember));
+  }
+
   private void checkQuorum() {
-    int replicaCount = state.replicas.size();
-    int memberCount = responses.size() + (isDiskTrusted ? 1 : 0);
-    if (memberCount < Math.min(replicaCount - 1, replicaCount - state.getMajority() + 1)) {
+    if (!isRecoveryQuorum(
+        replica -> responses.containsKey(replica) || (replica == state.self && isDiskTrusted))) {
       return;
     }
     if (phase == Phase.READING_INCARNATION) {

@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
@@ -7,6 +8,7 @@ import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.Since;
 import java.util.List;
+import java.util.Optional;
 
 /** A message between the replicas of one journal. */
 public sealed interface ReplicaMessage extends Message {
@@ -20,7 +22,11 @@ public sealed interface ReplicaMessage extends Message {
    *     time
    */
   record SenderState(
-      long term, long[] incarnations, long wallClockMillis, @Since(2) boolean isClockConfirmed) {}
+      long term,
+      long[] incarnations,
+      long wallClockMillis,
+      @Since(2) boolean isClockConfirmed,
+      @Since(6) Optional<Membership> membership) {}
 
   /** Keeps the wall clocks of all replicas known to each other. */
   @MessageId(100)
@@ -88,7 +94,8 @@ public sealed interface ReplicaMessage extends Message {
       @Since(3) boolean diskCritical,
       int entryDelayMillis,
       @Since(3) boolean cannotLead,
-      @Since(3) boolean diskExhausted)
+      @Since(3) boolean diskExhausted,
+      @Since(6) boolean isMembershipDurable)
       implements ReplicaMessage {}
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */

@@ -2,6 +2,7 @@ package com.rubicell.consensus;
 
 import com.rubicell.consensus.ReplicaMessage.ReplicaKeepalive;
 import com.rubicell.consensus.ReplicaMessage.SenderState;
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.consensus.storage.VoterState;
 import com.rubicell.protocol.Environment;
@@ -41,6 +42,7 @@ final class ReplicaState {
   private long leaderContactNanos;
   private long leaderContactMonotonicNanos;
   private long lastRoundNanos;
+  private int unsyncedMembershipCount;
   private long lastNonce;
   private long runningNanos;
   private long lastMonotonicNanos;
@@ -124,8 +126,36 @@ final class ReplicaState {
     return environment.getMonotonicNanos() - lastRoundNanos;
   }
 
-  int getMajority() {
-    return replicas.size() / 2 + 1;
+  Membership getMembership() {
+    return log.getMembership();
+  }
+
+  /** A message omits the initial membership, which would add a third to a heartbeat. */
+  Membership getMembership(SenderState sender) {
+    return sender.membership().orElseGet(() -> Membership.createInitial(replicas.size()));
+  }
+
+  void saveMembership(Membership membership) {
+    log.saveMembership(membership);
+    unsyncedMembershipCount++;
+    log.runWhenDurable(() -> unsyncedMembershipCount--);
+  }
+
+  boolean isMembershipDurable() {
+    return unsyncedMembershipCount == 0;
+  }
+
+  /** Returns a bitmap by replica index. */
+  int selectReplicas(IntPredicate predicate) {
+    int selected = 0;
+    for (int replica = 0; replica < replicas.size(); replica++) {
+      selected |= predicate.test(replica) ? 1 << replica : 0;
+    }
+    return selected;
+  }
+
+  boolean hasQuorum(IntPredicate predicate) {
+    return getMembership().isQuorum(selectReplicas(predicate));
   }
 
   long getTerm() {
@@ -171,7 +201,8 @@ final class ReplicaState {
         getTerm(),
         log.getVoterState().incarnations(),
         clock.getLocalTimeMillis(),
-        clock.isConfirmed());
+        clock.isConfirmed(),
+        Optional.of(getMembership()).filter(each -> each.version() > 0));
   }
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */

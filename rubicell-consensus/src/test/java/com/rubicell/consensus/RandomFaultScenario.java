@@ -35,13 +35,19 @@ final class RandomFaultScenario {
   private final SplittableRandom random;
   private final List<Consumer<SimulatedReplica>> faults = new ArrayList<>();
   private final SimulatedDisk[] diskImages;
+  private final boolean changesVoters;
   private final double targetedRollbackProbability;
   private @Nullable SimulatedReplica damagedReplica;
   private boolean faultsEnabled = true;
   private long subscribedIndex;
 
   RandomFaultScenario(long seed) {
-    cluster = new SimulatedCluster(seed, seed % 3 == 0 ? 3 : 5);
+    this(seed, /* changesVoters= */ false);
+  }
+
+  RandomFaultScenario(long seed, boolean changesVoters) {
+    this.changesVoters = changesVoters;
+    cluster = new SimulatedCluster(seed, seed % 3 == 0 && !changesVoters ? 3 : 5);
     random = cluster.simulation.getRandom().split();
     diskImages =
         cluster.replicas.stream()
@@ -77,6 +83,7 @@ final class RandomFaultScenario {
 
   /**
    * Runs the seeds from {@code arguments[0]} up to {@code arguments[1]} and prints the failures.
+   * With a third argument, the voters change.
    */
   public static void main(String[] arguments) {
     long failureCount =
@@ -85,7 +92,7 @@ final class RandomFaultScenario {
             .filter(
                 seed -> {
                   try {
-                    new RandomFaultScenario(seed).runScenario();
+                    new RandomFaultScenario(seed, arguments.length > 2).runScenario();
                     return false;
                   } catch (RuntimeException | AssertionError e) {
                     System.out.println("seed=" + seed + ": " + e);
@@ -129,6 +136,15 @@ final class RandomFaultScenario {
           cluster.appendEntry(leader).timeMillis()
               <= cluster.simulation.getTimeMillis() + MAX_CLOCK_ERROR_MILLIS,
           "one wrong clock moved journal time");
+    }
+    if (changesVoters && random.nextInt(10) == 0) {
+      int voters = leader.getJournal().getMembership().newVoters();
+      int index = random.nextInt(cluster.replicas.size());
+      leader
+          .getJournal()
+          .changeVoter(
+              cluster.replicas.get(index).nodeId,
+              Integer.bitCount(voters) == 3 || (voters >> index & 1) == 0);
     }
     long committedIndex = cluster.history.getLastIndex();
     leader
@@ -235,7 +251,8 @@ final class RandomFaultScenario {
       replica.losePower();
       for (int i = random.nextInt(1, 5); i > 0; i--) {
         replica.disk.corruptRandomBit(
-            List.of("segment", "segment", "snapshot", "metadata", "anchor").get(random.nextInt(5)));
+            List.of("segment", "segment", "snapshot", "metadata", "anchor", "membership")
+                .get(random.nextInt(changesVoters ? 6 : 5)));
       }
       replica.restart();
     }

@@ -23,6 +23,7 @@ public final class ReplicaLog {
   private final Disk disk;
   private final StorageOptions options;
   private final WriteQueue writeQueue;
+  private final MembershipFile membershipFile;
   private final SegmentReader reader;
   private final SegmentReader scanReader;
 
@@ -60,6 +61,7 @@ public final class ReplicaLog {
       int replicaCount,
       Runnable durabilityListener) {
     this.disk = disk;
+    membershipFile = new MembershipFile(disk, replicaCount);
     this.options = options;
     writeQueue = new WriteQueue(environment, disk, durabilityListener);
     reader = new SegmentReader(RangeReader.createForRepair(disk));
@@ -151,6 +153,14 @@ public final class ReplicaLog {
   /** Runs {@code callback} after the current input, once every earlier change is durable. */
   public void runWhenDurable(Runnable callback) {
     writeQueue.runWhenDurable(callback);
+  }
+
+  public Membership getMembership() {
+    return membershipFile.getMembership();
+  }
+
+  public void saveMembership(Membership membership) {
+    writeQueue.addOperation(membershipFile.prepareWrite(membership));
   }
 
   public void appendEntry(Entry entry) {

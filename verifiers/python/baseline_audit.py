@@ -100,7 +100,7 @@ class BaselineAudit:
                 start_s = max(measurement.start_s, inputs.start_s)
                 end_s = min(measurement.end_s, inputs.start_s + inputs.period_seconds)
                 evidence.was_instructed |= any(
-                    max(span.start_ms, 1000 * start_s) < min(span.end_ms, 1000 * end_s)
+                    not span.is_cease and max(span.start_ms, 1000 * start_s) < min(span.end_ms, 1000 * end_s)
                     for span in inputs.get_region(region_index).schedule.instructions.values()
                 )
                 for values in energies[measurement].values():

@@ -193,7 +193,9 @@ public final class BaselineAudit {
     long toMillis = interval.toMillis(interval.clampToOffset(measurement.endSecond()));
     evidence.wasInstructed |=
         bundle.inputs().schedules().get(region).instructions().stream()
-            .anyMatch(instruction -> instruction.isInForceDuring(fromMillis, toMillis));
+            .anyMatch(
+                instruction ->
+                    !instruction.isCease() && instruction.isInForceDuring(fromMillis, toMillis));
     int endSecond = interval.clampToOffset(measurement.getLastComparedSecond() + 1);
     for (int second = interval.clampToOffset(measurement.getFirstComparedSecond());
         second < endSecond;

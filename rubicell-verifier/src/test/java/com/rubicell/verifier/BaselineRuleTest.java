@@ -219,7 +219,10 @@ class BaselineRuleTest {
     assertEquals(60, settlePeriod().netPence());
   }
 
-  /** Two homes export 1 kW each in the period's first 100 s, and are instructed from 60 s. */
+  /**
+   * Two homes export 1 kW each in the period's first 100 s, and are instructed from 60 s. A cease
+   * at 25 s, such as a restore writes for a lost entry, leaves them released.
+   */
   @ParameterizedTest
   @CsvSource({
     "2000, 20, 0, ''",
@@ -241,6 +244,7 @@ class BaselineRuleTest {
             CALLER,
             PERIOD + periodOffset,
             List.of(new Measurement(0, watts, startSecond, startSecond + 10))));
+    journals.appendBooking("cease", START_MILLIS + 25_000, 0, 1, 0);
     journals.appendBooking("a", START_MILLIS + 60_000, 5000, 10, PRICE);
     journals.appendBooking(
         "b", START_MILLIS + periodOffset * 1_800_000L + 900_000, 5000, 10, PRICE);

@@ -13,6 +13,7 @@ public record RegionInstruction(
     String instructionId,
     long entryIndex,
     long price,
+    boolean isCease,
     PowerProfile profile,
     Span span,
     boolean hasExpiredSuccessor) {
@@ -32,6 +33,7 @@ public record RegionInstruction(
         instructionId,
         entryIndex,
         price,
+        isCease,
         new PowerProfile(timesMillis, profile.watts()),
         new Span(roundUpToSecond(span.startMillis()), roundUpToSecond(span.endMillis())),
         hasExpiredSuccessor);

@@ -47,6 +47,7 @@ final class ScheduleBuilder {
                       instruction.instructionId(),
                       input.entryIndex(),
                       instruction.price(),
+                      /* isCease= */ false,
                       profile,
                       new Span(profile.getStartMillis(), profile.getEndMillis()).endAt(limitMillis),
                       hasExpiredSuccessor));

@@ -82,6 +82,7 @@ final class SpanScheduleBuilder {
             span.instructionId(),
             span.instructionIndex(),
             span.price(),
+            span.isCease(),
             PowerProfile.create(
                 span.profileStartMillis(), span.pointOffsetsMillis(), span.levelWatts()),
             span.span(),

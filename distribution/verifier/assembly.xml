@@ -21,6 +21,8 @@
         <include>bin/run-verifier.sh</include>
         <include>bin/verifier-directives.txt</include>
         <include>docs/auditor-guide.md</include>
+        <include>docs/continuous-audit.md</include>
+        <include>docs/invoices.md</include>
         <include>docs/journal-format.md</include>
         <include>docs/spec/**</include>
         <include>verifiers/python/*.py</include>

@@ -56,3 +56,10 @@ plus about 175 ms, whatever its commit took. That fits a flood's pause of 80 ns 
 instruction filled the whole bound, and any other request made a flood. A backlog now counts one copy of each id.
 
 **Wrong guesses:** cold splits after a handover, and the bound on unapplied setpoints. `LeaderBenchmark` showed neither the pause nor that bound, because it sends one copy.
+
+## The bound was too low for large fleets
+
+Twice the fleet is two fleet-wide instructions, or 60 ordinary ones with 40 regions. Two bursts that wait for an election hold up to five fleets, so an ordinary operator was paced
+just when it could least afford it. The bound is now eight fleets. At 2,000,000 batteries that is about 200 ms of decisions, as the 640 small requests are. The bound on unapplied setpoints stays at two.
+
+Not chosen: pacing only while another identity waits. The pause also leaves time for commits and grants, which a lone flood needs as much.

@@ -4,14 +4,30 @@ import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Finds the floods among the ready submissions, and paces them. One identity's instructions, ceases
- * or cancellations are a flood from a decision that leaves over {@link
- * SetpointBudget#getMaxBacklogCount} of them waiting, until none has left a quarter of that for a
- * second. See journal/floods.md.
+ * or cancellations are a flood from a decision that leaves more than {@link #MAX_BACKLOG_WEIGHT} of
+ * them waiting, until none has left a quarter of that for a second. See journal/floods.md.
  */
 final class FloodControl {
+  /** The least weight of a request. */
+  private static final long REQUEST_WEIGHT = 1_000;
+
+  /** This many small requests take about 200 ms to decide. */
+  private static final long MAX_BACKLOG_WEIGHT = 640 * REQUEST_WEIGHT;
+
+  /**
+   * So do this many fleet-wide ones. The ordinary backlog of an election covers the fleet up to
+   * five times.
+   */
+  private static final long MAX_BACKLOG_FLEET_COUNT = 8;
+
+  /** A smaller fleet counts as this large, because its requests cost less. */
+  private static final long MIN_BATTERY_COUNT = 500_000;
+
   /**
    * The pause after a decision, which about doubles its time. It does not follow the elapsed time,
    * or a leader that lacks CPU time would never drain an ordinary backlog.
@@ -38,35 +54,45 @@ final class FloodControl {
   }
 
   private static final class Backlog {
-    private long setpointCount;
+    private long weight;
     private int itemCount;
     private boolean isFlood;
     private boolean wasLarge;
   }
 
-  private final LeaderLog log;
-  private final SetpointBudget budget;
+  private record CountedCopy(QueuedSubmission item, long weight) {}
+
+  private final ObjLongConsumer<Runnable> scheduler;
+  private final IntSupplier batteryCountSource;
   private final Runnable resumeListener;
   private final Map<Source, Backlog> backlogBySource = new LinkedHashMap<>();
 
   /** The client sends each request through two api nodes, and only one copy is decided. */
-  private final Map<String, QueuedSubmission> countedCopyById = new LinkedHashMap<>();
+  private final Map<String, CountedCopy> countedCopyById = new LinkedHashMap<>();
 
   private int floodCount;
   private long pauseNanos;
   private boolean isPaused;
 
-  FloodControl(LeaderLog log, SetpointBudget budget, Runnable resumeListener) {
-    this.log = log;
-    this.budget = budget;
+  /** {@code scheduler} takes a task and its delay in nanoseconds. */
+  FloodControl(
+      ObjLongConsumer<Runnable> scheduler,
+      IntSupplier batteryCountSource,
+      Runnable resumeListener) {
+    this.scheduler = scheduler;
+    this.batteryCountSource = batteryCountSource;
     this.resumeListener = resumeListener;
   }
 
   void addItem(QueuedSubmission item) {
     Backlog backlog = backlogBySource.computeIfAbsent(Source.of(item), _ -> new Backlog());
     backlog.itemCount++;
-    if (countedCopyById.putIfAbsent(item.getId(), item) == null) {
-      backlog.setpointCount += item.getSetpointCount();
+    long maxSetpointCount =
+        MAX_BACKLOG_FLEET_COUNT * Math.max(MIN_BATTERY_COUNT, batteryCountSource.getAsInt());
+    long weight =
+        Math.max(REQUEST_WEIGHT, MAX_BACKLOG_WEIGHT * item.getSetpointCount() / maxSetpointCount);
+    if (countedCopyById.putIfAbsent(item.getId(), new CountedCopy(item, weight)) == null) {
+      backlog.weight += weight;
     }
   }
 
@@ -74,12 +100,14 @@ final class FloodControl {
   void removeItem(QueuedSubmission item) {
     Source source = Source.of(item);
     Backlog backlog = Objects.requireNonNull(backlogBySource.get(source));
-    if (countedCopyById.remove(item.getId(), item)) {
-      backlog.setpointCount -= item.getSetpointCount();
+    CountedCopy counted = countedCopyById.get(item.getId());
+    if (counted != null && counted.item().equals(item)) {
+      countedCopyById.remove(item.getId());
+      backlog.weight -= counted.weight();
     }
     backlog.itemCount--;
-    backlog.wasLarge |= backlog.setpointCount > budget.getMaxBacklogCount() / 4;
-    if (!backlog.isFlood && backlog.setpointCount > budget.getMaxBacklogCount()) {
+    backlog.wasLarge |= backlog.weight > MAX_BACKLOG_WEIGHT / 4;
+    if (!backlog.isFlood && backlog.weight > MAX_BACKLOG_WEIGHT) {
       backlog.isFlood = true;
       floodCount++;
       checkFlood(source, backlog);
@@ -89,9 +117,9 @@ final class FloodControl {
   }
 
   private void checkFlood(Source source, Backlog backlog) {
-    if (backlog.wasLarge || backlog.setpointCount > budget.getMaxBacklogCount() / 4) {
+    if (backlog.wasLarge || backlog.weight > MAX_BACKLOG_WEIGHT / 4) {
       backlog.wasLarge = false;
-      log.schedule(CHECK_INTERVAL_NANOS, () -> checkFlood(source, backlog));
+      scheduler.accept(() -> checkFlood(source, backlog), CHECK_INTERVAL_NANOS);
       return;
     }
     backlog.isFlood = false;
@@ -147,7 +175,7 @@ final class FloodControl {
                 * (isBooking ? PAUSE_NANOS_PER_BOOKED_SETPOINT : PAUSE_NANOS_PER_SETPOINT);
     if (!isPaused && pauseNanos >= MIN_PAUSE_NANOS) {
       isPaused = true;
-      log.schedule(pauseNanos, this::endPause);
+      scheduler.accept(this::endPause, pauseNanos);
       pauseNanos = 0;
     }
   }

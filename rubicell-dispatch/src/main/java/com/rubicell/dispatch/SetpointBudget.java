@@ -45,9 +45,13 @@ final class SetpointBudget {
     return addOverhead(batteryCount);
   }
 
-  /** Returns the setpoints that may wait in one place: twice the fleet, or 640 small requests. */
-  long getMaxBacklogCount() {
-    return Math.max(MIN_BACKLOG_SETPOINT_COUNT, 2L * state.getFleet().getBatteryCount());
+  int getBatteryCount() {
+    return state.getFleet().getBatteryCount();
+  }
+
+  /** Returns twice the fleet, or 640 small requests. */
+  private long getMaxUnappliedCount() {
+    return Math.max(MIN_BACKLOG_SETPOINT_COUNT, 2L * getBatteryCount());
   }
 
   /** Records the decision that has just been appended. */
@@ -60,7 +64,7 @@ final class SetpointBudget {
   long takeAwaitedIndex() {
     long entryIndex = 0;
     while (!decisions.isEmpty()
-        && (unappliedCount >= getMaxBacklogCount()
+        && (unappliedCount >= getMaxUnappliedCount()
             || decisions.getFirst().entryIndex() <= log.getAppliedIndex())) {
       Decision oldest = decisions.removeFirst();
       unappliedCount -= oldest.setpointCount();

@@ -57,7 +57,11 @@ final class SubmissionQueue {
     this.fleetChanges = fleetChanges;
     this.log = log;
     this.processor = processor;
-    floods = new FloodControl(log, budget, this::processItems);
+    floods =
+        new FloodControl(
+            (task, delayNanos) -> log.schedule(delayNanos, task),
+            budget::getBatteryCount,
+            this::processItems);
     ready = new ReadySubmissions(floods);
     held = new HeldSubmissions(log, this::addReadyItem, this::processItems);
     expediter =

@@ -1,0 +1,51 @@
+package com.rubicell.dispatch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.InstructionRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FloodControlTest {
+  /** The counts are of the requests that remain after the decision of a first one. */
+  @ParameterizedTest
+  @CsvSource({
+    // Two bursts that waited for an election.
+    "2000000, 2, 80, 70000, false",
+    "4000000, 2, 80, 140000, false",
+    "2000000, 8, 0, 0, false",
+    "2000000, 9, 0, 0, true",
+    "2000000, 0, 640, 6250, false",
+    "2000000, 0, 641, 6250, true",
+    "180000, 22, 0, 0, false",
+    "180000, 23, 0, 0, true"
+  })
+  void backlogIsAFloodOnlyBeyondEightFleetsOr640Requests(
+      int batteryCount, int fleetWideCount, int regionalCount, int regionSize, boolean isFlood) {
+    var floods = new FloodControl((_, _) -> {}, () -> batteryCount, () -> {});
+    QueuedSubmission first = createItem("first", batteryCount);
+    floods.addItem(first);
+    IntStream.range(0, fleetWideCount)
+        .forEach(i -> floods.addItem(createItem("fleet-" + i, batteryCount)));
+    IntStream.range(0, regionalCount)
+        .forEach(i -> floods.addItem(createItem("region-" + i, regionSize)));
+
+    floods.removeItem(first);
+
+    assertEquals(isFlood, floods.hasFlood());
+  }
+
+  private static QueuedSubmission createItem(String id, int setpointCount) {
+    var request = InstructionRequest.createConstant(id, 0, List.of(), 0, 1_000, 60);
+    return new QueuedSubmission(
+        new Submit("operator:grid", request, Optional.empty()),
+        () -> true,
+        _ -> {},
+        0,
+        setpointCount);
+  }
+}

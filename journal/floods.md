@@ -63,3 +63,6 @@ Twice the fleet is two fleet-wide instructions, or 60 ordinary ones with 40 regi
 just when it could least afford it. The bound is now eight fleets. At 2,000,000 batteries that is about 200 ms of decisions, as the 640 small requests are. The bound on unapplied setpoints stays at two.
 
 Not chosen: pacing only while another identity waits. The pause also leaves time for commits and grants, which a lone flood needs as much.
+
+The pace was too low as well. An ordinary workload makes 10,000,000 setpoints a second at that size, and a flood got 12,500,000 less the time of its decisions. So on a starved host one false flood never ended: `LeaderBenchmark`
+on four CPUs queued for 744 ms at the median. At 4,000,000 batteries it could not have drained on any host. A whole fleet's setpoints now pause for at most 80 ms, which at 2,000,000 is the 40 ns of the table above.

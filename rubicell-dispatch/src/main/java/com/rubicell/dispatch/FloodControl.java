@@ -37,6 +37,12 @@ final class FloodControl {
   /** Replicating, applying and forwarding a setpoint takes less than this. */
   private static final long PAUSE_NANOS_PER_SETPOINT = 80;
 
+  /**
+   * The pause for a whole fleet's setpoints. An ordinary workload covers five fleets a second, and
+   * must drain even at a flood's pace.
+   */
+  private static final long MAX_PAUSE_NANOS_PER_FLEET = 80_000_000;
+
   /** A booking's are not forwarded, and a day's bookings must be decided before they expire. */
   private static final long PAUSE_NANOS_PER_BOOKED_SETPOINT = 10;
 
@@ -87,8 +93,7 @@ final class FloodControl {
   void addItem(QueuedSubmission item) {
     Backlog backlog = backlogBySource.computeIfAbsent(Source.of(item), _ -> new Backlog());
     backlog.itemCount++;
-    long maxSetpointCount =
-        MAX_BACKLOG_FLEET_COUNT * Math.max(MIN_BATTERY_COUNT, batteryCountSource.getAsInt());
+    long maxSetpointCount = MAX_BACKLOG_FLEET_COUNT * getWeightedBatteryCount();
     long weight =
         Math.max(REQUEST_WEIGHT, MAX_BACKLOG_WEIGHT * item.getSetpointCount() / maxSetpointCount);
     if (countedCopyById.putIfAbsent(item.getId(), new CountedCopy(item, weight)) == null) {
@@ -169,15 +174,20 @@ final class FloodControl {
 
   /** Records the decision of an item that was in a flood. */
   void recordDecision(long setpointCount, boolean isBooking) {
-    pauseNanos +=
-        PAUSE_NANOS_PER_DECISION
-            + setpointCount
-                * (isBooking ? PAUSE_NANOS_PER_BOOKED_SETPOINT : PAUSE_NANOS_PER_SETPOINT);
+    long nanosPerSetpoint =
+        Math.min(
+            isBooking ? PAUSE_NANOS_PER_BOOKED_SETPOINT : PAUSE_NANOS_PER_SETPOINT,
+            MAX_PAUSE_NANOS_PER_FLEET / getWeightedBatteryCount());
+    pauseNanos += PAUSE_NANOS_PER_DECISION + setpointCount * nanosPerSetpoint;
     if (!isPaused && pauseNanos >= MIN_PAUSE_NANOS) {
       isPaused = true;
       scheduler.accept(this::endPause, pauseNanos);
       pauseNanos = 0;
     }
+  }
+
+  private long getWeightedBatteryCount() {
+    return Math.max(MIN_BATTERY_COUNT, batteryCountSource.getAsInt());
   }
 
   private void endPause() {

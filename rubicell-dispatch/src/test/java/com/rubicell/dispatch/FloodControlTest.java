@@ -1,14 +1,17 @@
 package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.InstructionRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FloodControlTest {
   /** The counts are of the requests that remain after the decision of a first one. */
@@ -37,6 +40,27 @@ class FloodControlTest {
     floods.removeItem(first);
 
     assertEquals(isFlood, floods.hasFlood());
+  }
+
+  /** A second of the stress workload at 6,000 a minute, in 40 regions. */
+  @ParameterizedTest
+  @ValueSource(ints = {180_000, 2_000_000, 4_000_000})
+  void ordinaryWorkloadIsPausedForLessThanHalfOfItsTime(int batteryCount) {
+    var pauseNanos = new AtomicLong();
+    var floods =
+        new FloodControl(
+            (task, delayNanos) -> {
+              pauseNanos.addAndGet(delayNanos);
+              task.run();
+            },
+            () -> batteryCount,
+            () -> {});
+
+    for (int i = 0; i < 100; i++) {
+      floods.recordDecision(batteryCount / 20, /* isBooking= */ false);
+    }
+
+    assertTrue(pauseNanos.get() > 0 && pauseNanos.get() < 500_000_000, pauseNanos.toString());
   }
 
   private static QueuedSubmission createItem(String id, int setpointCount) {

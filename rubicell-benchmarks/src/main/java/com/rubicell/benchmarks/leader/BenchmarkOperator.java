@@ -36,7 +36,7 @@ final class BenchmarkOperator {
       new InstructionTiming(0, 0, 0, 0, Optional.empty());
 
   private record Answer(
-      ScheduledInstruction instruction, String outcome, long ackMillis, InstructionTiming timing) {
+      ScheduledInstruction instruction, String outcome, long ackMicros, InstructionTiming timing) {
     int getSecond() {
       return (int) (instruction.offsetMillis() / 1000);
     }
@@ -158,24 +158,23 @@ final class BenchmarkOperator {
     Map<String, Integer> countByOutcome = new TreeMap<>();
     selected.forEach(answer -> countByOutcome.merge(answer.outcome(), 1, Integer::sum));
     return "ack_ms="
-        + formatPercentiles(selected, Answer::ackMillis)
+        + formatPercentiles(selected, Answer::ackMicros)
         + " fleet_wide_ack_ms="
         + formatPercentiles(
             selected.stream().filter(answer -> answer.instruction().regionIds().isEmpty()).toList(),
-            Answer::ackMillis)
+            Answer::ackMicros)
         + " outside_ms="
-        + formatPercentiles(
-            selected, answer -> answer.ackMillis() - answer.timing().sumMicros() / 1000)
+        + formatPercentiles(selected, answer -> answer.ackMicros() - answer.timing().sumMicros())
         + " queue_ms="
-        + formatPercentiles(selected, answer -> answer.timing().queueMicros() / 1000)
+        + formatPercentiles(selected, answer -> answer.timing().queueMicros())
         + " split_ms="
-        + formatPercentiles(selected, answer -> answer.timing().splitMicros() / 1000)
+        + formatPercentiles(selected, answer -> answer.timing().splitMicros())
         + " commit_ms="
-        + formatPercentiles(selected, answer -> answer.timing().commitMicros() / 1000)
+        + formatPercentiles(selected, answer -> answer.timing().commitMicros())
         + " barrier_ms="
-        + formatPercentiles(selected, answer -> answer.timing().barrierMicros() / 1000)
+        + formatPercentiles(selected, answer -> answer.timing().barrierMicros())
         + " over_500="
-        + selected.stream().filter(answer -> answer.ackMillis() > 500).count()
+        + selected.stream().filter(answer -> answer.ackMicros() > 500_000).count()
         + " "
         + countByOutcome;
   }
@@ -185,7 +184,7 @@ final class BenchmarkOperator {
     return new Answer(
         instruction,
         describeOutcome(outcome),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - dueNanos),
+        TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - dueNanos),
         outcome instanceof DispatchReply.Accepted accepted ? accepted.timing() : NO_TIMING);
   }
 
@@ -195,15 +194,16 @@ final class BenchmarkOperator {
         : outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT);
   }
 
-  /** Formats the median, the 99th percentile and the maximum. */
-  private static String formatPercentiles(List<Answer> answers, ToLongFunction<Answer> toMillis) {
-    long[] sorted = answers.stream().mapToLong(toMillis).sorted().toArray();
+  /** Formats the median, the 99th percentile and the maximum, in milliseconds. */
+  private static String formatPercentiles(List<Answer> answers, ToLongFunction<Answer> toMicros) {
+    long[] sorted = answers.stream().mapToLong(toMicros).sorted().toArray();
     return sorted.length == 0
         ? "-"
-        : sorted[sorted.length / 2]
-            + "/"
-            + sorted[sorted.length * 99 / 100]
-            + "/"
-            + sorted[sorted.length - 1];
+        : String.format(
+            Locale.ROOT,
+            "%.1f/%.1f/%.1f",
+            sorted[sorted.length / 2] / 1e3,
+            sorted[sorted.length * 99 / 100] / 1e3,
+            sorted[sorted.length - 1] / 1e3);
   }
 }

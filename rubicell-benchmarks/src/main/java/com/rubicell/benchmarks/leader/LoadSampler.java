@@ -16,7 +16,21 @@ import java.util.stream.Stream;
 /** Samples the CPU time of the replicas' threads once a second, from Linux's statistics. */
 final class LoadSampler {
   private static final Map<String, String> GROUP_BY_PREFIX =
-      Map.of("node", "node", "links", "links", "report", "worker", "Z", "gc", "Fork", "split");
+      Map.of(
+          "node",
+          "node",
+          "links",
+          "links",
+          "report",
+          "worker",
+          "Z",
+          "gc",
+          "Fork",
+          "split",
+          "C1",
+          "compiler",
+          "C2",
+          "compiler");
 
   private record Sample(Map<String, Long> valueByGroup, long maxTaskMillis) {}
 

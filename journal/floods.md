@@ -66,3 +66,5 @@ Not chosen: pacing only while another identity waits. The pause also leaves time
 
 The pace was too low as well. An ordinary workload makes 10,000,000 setpoints a second at that size, and a flood got 12,500,000 less the time of its decisions. So on a starved host one false flood never ended: `LeaderBenchmark`
 on four CPUs queued for 744 ms at the median. At 4,000,000 batteries it could not have drained on any host. A whole fleet's setpoints now pause for at most 80 ms, which at 2,000,000 is the 40 ns of the table above.
+
+That was not enough with a third of a core: pauses and slow decisions added up to more than the workload's time, and every answer was `pending`. A pause now shrinks by as much as its decisions took longer than it.

@@ -29,8 +29,8 @@ final class FloodControl {
   private static final long MIN_BATTERY_COUNT = 500_000;
 
   /**
-   * The pause after a decision, which about doubles its time. It does not follow the elapsed time,
-   * or a leader that lacks CPU time would never drain an ordinary backlog.
+   * The pause after a decision, which about doubles its time. Pauses shrink when the decisions take
+   * longer, or a leader that lacks CPU time would never drain an ordinary backlog.
    */
   private static final long PAUSE_NANOS_PER_DECISION = 250_000;
 
@@ -78,6 +78,10 @@ final class FloodControl {
 
   private int floodCount;
   private long pauseNanos;
+
+  /** The start of the first decision that {@link #pauseNanos} includes. */
+  private long workStartNanos;
+
   private boolean isPaused;
 
   /** {@code scheduler} takes a task and its delay in nanoseconds. */
@@ -172,8 +176,9 @@ final class FloodControl {
     return isPaused;
   }
 
-  /** Records the decision of an item that was in a flood. */
-  void recordDecision(long setpointCount, boolean isBooking) {
+  /** Records the decision of an item that was in a flood, with its monotonic start and end. */
+  void recordDecision(long setpointCount, boolean isBooking, long startNanos, long endNanos) {
+    workStartNanos = pauseNanos == 0 ? startNanos : workStartNanos;
     long nanosPerSetpoint =
         Math.min(
             isBooking ? PAUSE_NANOS_PER_BOOKED_SETPOINT : PAUSE_NANOS_PER_SETPOINT,
@@ -181,7 +186,8 @@ final class FloodControl {
     pauseNanos += PAUSE_NANOS_PER_DECISION + setpointCount * nanosPerSetpoint;
     if (!isPaused && pauseNanos >= MIN_PAUSE_NANOS) {
       isPaused = true;
-      scheduler.accept(this::endPause, pauseNanos);
+      scheduler.accept(
+          this::endPause, Math.clamp(2 * pauseNanos - (endNanos - workStartNanos), 0, pauseNanos));
       pauseNanos = 0;
     }
   }

@@ -174,7 +174,12 @@ final class SubmissionQueue {
     Cost cost = processor.processSubmission(item, passedIds, timeMillis);
     budget.recordDecision(cost.setpointCount());
     if (isInFlood) {
-      floods.recordDecision(cost.setpointCount(), item.isBooking(timeMillis));
+      long nowNanos = log.getMonotonicNanos();
+      floods.recordDecision(
+          cost.setpointCount(),
+          item.isBooking(timeMillis),
+          nowNanos - cost.elapsedNanos(),
+          nowNanos);
     }
     if (!processor.hasEntry(item.getId()) && unknownOutcomeIds.add(item.getId())) {
       log.schedule(

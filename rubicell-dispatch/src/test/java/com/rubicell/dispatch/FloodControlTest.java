@@ -57,10 +57,21 @@ class FloodControlTest {
             () -> {});
 
     for (int i = 0; i < 100; i++) {
-      floods.recordDecision(batteryCount / 20, /* isBooking= */ false);
+      floods.recordDecision(batteryCount / 20, /* isBooking= */ false, 0, 0);
     }
 
     assertTrue(pauseNanos.get() > 0 && pauseNanos.get() < 500_000_000, pauseNanos.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 80", "80, 80", "120, 40", "200, 0"})
+  void pauseShrinksWhenTheDecisionIsSlow(long decisionMillis, long expectedPauseMillis) {
+    var pauseNanos = new AtomicLong(-1);
+    var floods = new FloodControl((_, nanos) -> pauseNanos.set(nanos), () -> 2_000_000, () -> {});
+
+    floods.recordDecision(2_000_000, /* isBooking= */ false, 0, decisionMillis * 1_000_000);
+
+    assertEquals(expectedPauseMillis, pauseNanos.get() / 1_000_000);
   }
 
   private static QueuedSubmission createItem(String id, int setpointCount) {

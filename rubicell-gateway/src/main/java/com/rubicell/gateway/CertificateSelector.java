@@ -1,18 +1,18 @@
 package com.rubicell.gateway;
 
+import com.rubicell.security.DeviceContext;
 import com.rubicell.security.DeviceContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslClientHelloHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** Selects a context by the cipher suites of a ClientHello. BoringSSL has one key a context. */
-final class CertificateSelector extends SslClientHelloHandler<SslContext> {
+final class CertificateSelector extends SslClientHelloHandler<DeviceContext> {
   private static final int MAX_CLIENT_HELLO_BYTES = 16_384;
 
   /** The session id follows the version and the random bytes. */
@@ -23,14 +23,14 @@ final class CertificateSelector extends SslClientHelloHandler<SslContext> {
 
   private final DeviceContexts contexts;
   private final HandshakeQueue queue;
-  private final Consumer<SslContext> handshakeStarter;
+  private final Consumer<DeviceContext> handshakeStarter;
 
   /**
    * {@code handshakeStarter} adds the handlers that then receive the ClientHello, when {@code
    * queue} starts the handshake.
    */
   CertificateSelector(
-      DeviceContexts contexts, HandshakeQueue queue, Consumer<SslContext> handshakeStarter) {
+      DeviceContexts contexts, HandshakeQueue queue, Consumer<DeviceContext> handshakeStarter) {
     super(MAX_CLIENT_HELLO_BYTES);
     this.contexts = contexts;
     this.queue = queue;
@@ -38,12 +38,12 @@ final class CertificateSelector extends SslClientHelloHandler<SslContext> {
   }
 
   @Override
-  protected Future<SslContext> lookup(ChannelHandlerContext context, ByteBuf clientHello) {
-    SslContext selected =
+  protected Future<DeviceContext> lookup(ChannelHandlerContext context, ByteBuf clientHello) {
+    DeviceContext selected =
         clientHello == null || offersEcdsa(clientHello.duplicate())
             ? contexts.ecdsa()
             : contexts.rsa();
-    Promise<SslContext> result = context.executor().newPromise();
+    Promise<DeviceContext> result = context.executor().newPromise();
     // The superclass keeps the ClientHello's buffer until the result completes.
     ChannelFutureListener closeListener = _ -> result.cancel(false);
     context.channel().closeFuture().addListener(closeListener);
@@ -58,7 +58,7 @@ final class CertificateSelector extends SslClientHelloHandler<SslContext> {
 
   /** The handshake reports a malformed ClientHello. */
   @Override
-  protected void onLookupComplete(ChannelHandlerContext context, Future<SslContext> result) {
+  protected void onLookupComplete(ChannelHandlerContext context, Future<DeviceContext> result) {
     if (!context.isRemoved()) {
       handshakeStarter.accept(result.isSuccess() ? result.getNow() : contexts.ecdsa());
       context.pipeline().remove(this);

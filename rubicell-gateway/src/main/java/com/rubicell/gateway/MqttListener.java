@@ -2,8 +2,8 @@ package com.rubicell.gateway;
 
 import com.rubicell.mqtt.HandshakeThreads;
 import com.rubicell.mqtt.StreamHandoff;
+import com.rubicell.mqtt.TlsServerHandler;
 import com.rubicell.security.DeviceContexts;
-import com.rubicell.security.Identity;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -14,21 +14,16 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
-import java.io.ByteArrayInputStream;
+import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -127,19 +122,19 @@ public final class MqttListener implements AutoCloseable {
 
   private void acceptChannel(Channel channel) {
     if (tlsContext.isEmpty()) {
-      startHandoff(channel, Optional.empty());
+      startHandoff(channel, null, Optional::empty);
       return;
     }
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(HANDSHAKE_TIMEOUT_SECONDS);
+    EventLoop loop = channel.eventLoop();
+    Promise<X509Certificate> handshake = loop.newPromise();
     Future<?> timeout =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> {
-                  var _ = channel.close();
-                },
-                HANDSHAKE_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS);
+        loop.schedule(
+            () -> {
+              var _ = channel.close();
+            },
+            HANDSHAKE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS);
+    handshake.addListener(_ -> timeout.cancel(false));
     ChannelFutureListener closeListener =
         _ -> {
           timeout.cancel(false);
@@ -152,49 +147,25 @@ public final class MqttListener implements AutoCloseable {
             new CertificateSelector(
                 tlsContext.get().get(),
                 queuesByLoop.computeIfAbsent(
-                    channel.eventLoop(), loop -> new HandshakeQueue(loop, gateway::admitHandshake)),
+                    loop, _ -> new HandshakeQueue(loop, gateway::admitHandshake)),
                 context -> {
-                  if (channel.closeFuture().isDone()) {
-                    return;
+                  if (channel.isActive()) {
+                    channel.closeFuture().removeListener(closeListener);
+                    startHandoff(
+                        channel,
+                        new TlsServerHandler(context, handshake),
+                        () -> Optional.of(handshake.resultNow()));
                   }
-                  timeout.cancel(false);
-                  channel.closeFuture().removeListener(closeListener);
-                  SslHandler handler = context.newHandler(channel.alloc());
-                  handler.setHandshakeTimeoutMillis(
-                      Math.max(
-                          1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())));
-                  startHandoff(channel, Optional.of(handler));
                 }));
   }
 
-  private void startHandoff(Channel channel, Optional<SslHandler> tls) {
+  private void startHandoff(
+      Channel channel,
+      @Nullable TlsServerHandler tls,
+      Supplier<Optional<X509Certificate>> certificate) {
     SocketAddress peerAddress = channel.remoteAddress();
-    // This listener precedes the handoff's, so the certificate is parsed on the handshake thread.
-    var certificate = new AtomicReference<X509Certificate>();
-    tls.ifPresent(
-        handler ->
-            handler
-                .handshakeFuture()
-                .addListener(
-                    handshake -> {
-                      if (handshake.isSuccess()) {
-                        try {
-                          certificate.set(copyPeerCertificate(handler));
-                        } catch (IllegalArgumentException e) {
-                          reportHandshakeFailure(peerAddress + ": " + e.getMessage());
-                          // Bypasses the TLS shutdown, so that the handoff finds the channel
-                          // closed.
-                          var _ = channel.pipeline().context(handler).close();
-                        }
-                      }
-                    }));
     StreamHandoff.startHandoff(
-            channel,
-            tls.orElse(null),
-            nodeLoop,
-            stream ->
-                gateway.acceptStream(
-                    stream, tls.map(_ -> Objects.requireNonNull(certificate.get()))))
+            channel, tls, nodeLoop, stream -> gateway.acceptStream(stream, certificate.get()))
         .addListener(
             handoff -> {
               if (!handoff.isSuccess()) {
@@ -220,21 +191,6 @@ public final class MqttListener implements AutoCloseable {
       } else {
         context.fireChannelRead(accepted);
       }
-    }
-  }
-
-  /**
-   * Reading a field of the session's own certificate would keep 3.5 KiB of parsed form for the life
-   * of the connection. The factory's cache still has the copy that the handshake parsed.
-   */
-  private static X509Certificate copyPeerCertificate(SslHandler handler) {
-    try {
-      byte[] encoded = Identity.getPeerCertificate(handler.engine().getSession()).getEncoded();
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(encoded));
-    } catch (CertificateException e) {
-      throw new IllegalStateException("cannot parse a certificate that was validated", e);
     }
   }
 

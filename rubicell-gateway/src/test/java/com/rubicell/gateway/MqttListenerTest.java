@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.security.DeviceContexts;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -65,8 +63,7 @@ class MqttListenerTest {
         assertEquals(-1, firstExcess.getInputStream().read());
         assertEquals(-1, secondExcess.getInputStream().read());
       } finally {
-        SslContext context = SslContextBuilder.forClient().build();
-        tlsContext.complete(new DeviceContexts(context, context));
+        tlsContext.cancel(false);
       }
     } finally {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();

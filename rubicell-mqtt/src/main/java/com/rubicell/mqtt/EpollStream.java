@@ -5,12 +5,10 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +33,15 @@ final class EpollStream implements ByteStream {
   private boolean isClosed;
 
   /**
-   * Takes ownership of {@code socket} and {@code engine}. Call it on {@code eventLoop}.
+   * Takes ownership of {@code socket} and {@code tls}. Call it on {@code eventLoop}.
    *
-   * @param engine a BoringSSL engine after its handshake; null for plaintext
+   * @param tls a session after its handshake; null for plaintext
    */
-  EpollStream(IoEventLoop eventLoop, Socket socket, @Nullable SSLEngine engine) {
+  EpollStream(IoEventLoop eventLoop, Socket socket, @Nullable TlsSession tls) {
     this.eventLoop = eventLoop;
     this.poller = StreamPoller.getPoller(eventLoop);
     this.socket = socket;
-    this.tls = engine == null ? null : new TlsSession((ReferenceCountedOpenSslEngine) engine);
+    this.tls = tls;
   }
 
   @Override
@@ -214,7 +212,7 @@ final class EpollStream implements ByteStream {
     isClosed = true;
     poller.addSuspendedCount(isSuspended ? -1 : 0);
     if (tls != null) {
-      tls.releaseEngine();
+      tls.releaseSession();
     }
     ReferenceCountUtil.release(unsent);
     unsent = null;

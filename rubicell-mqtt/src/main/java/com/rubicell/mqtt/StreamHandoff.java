@@ -3,6 +3,7 @@ package com.rubicell.mqtt;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
@@ -11,14 +12,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.internal.tcnative.SSL;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.ByteArrayOutputStream;
 import java.nio.channels.ClosedChannelException;
 import java.util.function.Function;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
-  private final @Nullable SslHandler tls;
+  private final @Nullable ChannelHandler tls;
   private final EventLoop targetLoop;
   private final Function<ByteStream, ByteStream.Receiver> receiverFactory;
   private final Promise<Boolean> completion;
@@ -38,7 +37,7 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
 
   private StreamHandoff(
       Channel channel,
-      @Nullable SslHandler tls,
+      @Nullable ChannelHandler tls,
       EventLoop targetLoop,
       Function<ByteStream, ByteStream.Receiver> receiverFactory) {
     this.channel = channel;
@@ -51,22 +50,21 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
   /**
    * Starts the handoff. The result fails, with the channel closed, if no receiver was created.
    *
-   * @param tls a handler from {@code SslContext.newHandler}, or null for plaintext
+   * @param tls a {@link TlsServerHandler}, a handler from {@code SslContext.newHandler}, or null
+   *     for plaintext
    * @param receiverFactory called on {@code targetLoop}; it must not use the stream yet
    */
   public static Future<?> startHandoff(
       Channel channel,
-      @Nullable SslHandler tls,
+      @Nullable ChannelHandler tls,
       EventLoop targetLoop,
       Function<ByteStream, ByteStream.Receiver> receiverFactory) {
-    // An SslHandler that is added to a closed channel neither fails nor times out its handshake.
+    // A handler that is added to a closed channel neither fails nor times out its handshake.
     if (tls != null && !channel.isActive()) {
-      ReferenceCountUtil.release(tls.engine());
+      if (tls instanceof SslHandler handler) {
+        ReferenceCountUtil.release(handler.engine());
+      }
       return channel.eventLoop().newFailedFuture(new ClosedChannelException());
-    }
-    if (tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine engine) {
-      // TLS 1.3 tickets follow the handshake in one record, which a small device cannot buffer.
-      SSL.setOptions(engine.sslPointer(), SSL.SSL_OP_NO_TICKET);
     }
     var handoff = new StreamHandoff(channel, tls, targetLoop, receiverFactory);
     Runnable deregistration =
@@ -76,7 +74,11 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
       channel.eventLoop().execute(deregistration);
     } else {
       channel.pipeline().addBefore(channel.pipeline().context(handoff).name(), null, tls);
-      handoff.continueAfter(tls.handshakeFuture(), deregistration);
+      handoff.continueAfter(
+          tls instanceof TlsServerHandler server
+              ? server.getHandshakeFuture()
+              : ((SslHandler) tls).handshakeFuture(),
+          deregistration);
     }
     return handoff.completion;
   }
@@ -105,18 +107,14 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void moveChannel() {
-    SSLEngine engine = tls == null ? null : tls.engine();
-    // A closing SslHandler has scheduled the channel's close, so that channel must keep its socket.
-    if (channel instanceof EpollSocketChannel epoll
-        && (engine == null
-            || (engine instanceof ReferenceCountedOpenSslEngine && !engine.isOutboundDone()))) {
+    TlsSession session = channel instanceof EpollSocketChannel ? takeSession() : null;
+    if (channel instanceof EpollSocketChannel epoll && (tls == null || session != null)) {
       if (tls != null) {
-        ReferenceCountUtil.retain(engine);
         channel.pipeline().remove(tls);
       }
       targetLoop.execute(
           () ->
-              startStream(new EpollStream((IoEventLoop) targetLoop, (Socket) epoll.fd(), engine)));
+              startStream(new EpollStream((IoEventLoop) targetLoop, (Socket) epoll.fd(), session)));
     } else {
       continueAfter(
           targetLoop.register(channel),
@@ -126,6 +124,20 @@ public final class StreamHandoff extends SimpleChannelInboundHandler<ByteBuf> {
             channel.config().setAutoRead(true);
           });
     }
+  }
+
+  private @Nullable TlsSession takeSession() {
+    if (tls instanceof TlsServerHandler server) {
+      return server.takeSession();
+    }
+    // A closing SslHandler has scheduled the channel's close, so that channel must keep its socket.
+    if (tls instanceof SslHandler handler
+        && handler.engine() instanceof ReferenceCountedOpenSslEngine engine
+        && !engine.isOutboundDone()) {
+      engine.retain();
+      return new TlsSession(engine);
+    }
+    return null;
   }
 
   private void startStream(ByteStream stream) {

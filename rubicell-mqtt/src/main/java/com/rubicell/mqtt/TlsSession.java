@@ -1,16 +1,22 @@
 package com.rubicell.mqtt;
 
+import com.rubicell.security.DeviceContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.internal.tcnative.SSL;
 import io.netty.util.internal.PlatformDependent;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
 /**
- * An established BoringSSL session, called without its {@code SSLEngine}. The engine's buffers,
- * locks and status queries cost more than encrypting a short record; see {@code
- * journal/gateway-io.md}. Addresses are those of native memory.
+ * A BoringSSL session, called without an {@code SSLEngine}. The engine's buffers, locks and status
+ * queries cost more than encrypting a short record; see {@code journal/gateway-io.md}. Addresses
+ * are those of native memory.
  */
 final class TlsSession {
   /** The most plaintext in one record. */
@@ -21,8 +27,13 @@ final class TlsSession {
 
   private static final VarHandle NETWORK_BIO = findNetworkBioField();
 
-  /** Owns the native session. */
-  private final ReferenceCountedOpenSslEngine engine;
+  /** Holds an alert, or a part of a handshake's flight. Netty's engine has 2 KiB. */
+  private static final int BIO_BUFFER_BYTES = 256;
+
+  private static final int FLIGHT_BYTES = 4096;
+
+  /** The engine that owns the native session, or the context that must outlive it. */
+  private final Object owner;
 
   final long sslAddress;
   final long bioAddress;
@@ -30,9 +41,57 @@ final class TlsSession {
 
   /** Takes ownership of {@code engine}, whose handshake must be complete. */
   TlsSession(ReferenceCountedOpenSslEngine engine) {
-    this.engine = engine;
+    owner = engine;
     sslAddress = engine.sslPointer();
     bioAddress = (long) NETWORK_BIO.get(engine);
+  }
+
+  /** Creates a server's session, before its handshake. */
+  TlsSession(DeviceContext context) {
+    owner = context;
+    sslAddress = context.createSession();
+    bioAddress = SSL.bioNewByteBuffer(sslAddress, BIO_BUFFER_BYTES);
+  }
+
+  /** Returns the address of the reader index of a direct buffer. */
+  static long getReaderAddress(ByteBuf buffer) {
+    return buffer.hasMemoryAddress()
+        ? buffer.memoryAddress() + buffer.readerIndex()
+        : MemorySegment.ofBuffer(buffer.nioBuffer(buffer.readerIndex(), 0)).address();
+  }
+
+  /**
+   * Consumes the handshake's records from {@code input}, and returns whether it is complete.
+   *
+   * @param sender gets the answer or the alert, if there is one, and must release it
+   */
+  boolean advanceHandshake(ByteBuf input, ByteBufAllocator allocator, Consumer<ByteBuf> sender)
+      throws SSLException {
+    ByteBuf output = allocator.directBuffer(FLIGHT_BYTES);
+    int error;
+    do {
+      SSL.bioSetByteBuffer(bioAddress, getReaderAddress(input), input.readableBytes(), false);
+      error = SSL.getError(sslAddress, SSL.doHandshake(sslAddress));
+      input.skipBytes(input.readableBytes() - SSL.bioLengthByteBuffer(bioAddress));
+      output.ensureWritable(BIO_BUFFER_BYTES);
+      long targetAddress = getReaderAddress(output) + output.writerIndex();
+      SSL.bioSetByteBuffer(bioAddress, targetAddress, BIO_BUFFER_BYTES, true);
+      output.writerIndex(output.writerIndex() + SSL.bioFlushByteBuffer(bioAddress));
+    } while (error == SSL.SSL_ERROR_WANT_WRITE);
+    SSL.bioClearByteBuffer(bioAddress);
+    SSLException failure =
+        error == SSL.SSL_ERROR_NONE || error == SSL.SSL_ERROR_WANT_READ
+            ? null
+            : createFailure("SSL_do_handshake", error);
+    if (output.isReadable()) {
+      sender.accept(output);
+    } else {
+      output.release();
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return error == SSL.SSL_ERROR_NONE;
   }
 
   /** Returns the length of the records, which must fit in {@code capacity}. */
@@ -86,8 +145,16 @@ final class TlsSession {
   }
 
   /** Frees the native session. No method may be called afterwards. */
-  void releaseEngine() {
-    engine.release();
+  void releaseSession() {
+    if (owner instanceof ReferenceCountedOpenSslEngine engine) {
+      engine.release();
+    } else {
+      try {
+        SSL.freeSSL(sslAddress);
+      } finally {
+        Reference.reachabilityFence(owner);
+      }
+    }
   }
 
   private static SSLException createFailure(String function, int error) {

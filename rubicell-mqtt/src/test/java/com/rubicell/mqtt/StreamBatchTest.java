@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.DeviceContext;
 import com.rubicell.security.Identity;
 import com.rubicell.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
@@ -43,9 +44,10 @@ class StreamBatchTest {
     assumeTrue(Epoll.isAvailable());
     var authority = CertificateAuthority.createInMemory("test");
     var serverContext =
-        authority
-            .issueCredentials(new Identity(AccessRole.NODE, "gateway-0"), List.of("localhost"))
-            .createServerContext();
+        new DeviceContext(
+            authority.issueCredentials(
+                new Identity(AccessRole.NODE, "gateway-0"), List.of("localhost")),
+            authority.getCertificates());
     var socketFactory =
         authority
             .issueCredentials(new Identity(AccessRole.BATTERY, "b1"), List.of())
@@ -58,7 +60,10 @@ class StreamBatchTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             channel ->
                 StreamHandoff.startHandoff(
-                        channel, serverContext.newHandler(channel.alloc()), loop, EchoReceiver::new)
+                        channel,
+                        new TlsServerHandler(serverContext, channel.eventLoop().newPromise()),
+                        loop,
+                        EchoReceiver::new)
                     .addListener(_ -> startedStreams.release()));
     for (int count = 0; count < STREAM_COUNT; count++) {
       var socket = (SSLSocket) socketFactory.createSocket();

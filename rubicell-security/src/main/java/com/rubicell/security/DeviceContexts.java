@@ -1,11 +1,9 @@
 package com.rubicell.security;
 
-import io.netty.handler.ssl.SslContext;
-
 /**
  * The server contexts of a gateway's MQTT port.
  *
  * @param rsa for a client that offers only RSA cipher suites; {@code ecdsa} if the gateway has no
  *     RSA certificate
  */
-public record DeviceContexts(SslContext ecdsa, SslContext rsa) {}
+public record DeviceContexts(DeviceContext ecdsa, DeviceContext rsa) {}

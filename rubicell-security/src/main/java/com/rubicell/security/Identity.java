@@ -2,6 +2,7 @@ package com.rubicell.security;
 
 import com.rubicell.protocol.NodeId;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -79,8 +80,12 @@ public record Identity(AccessRole role, String name) {
   }
 
   private static boolean isSignedBy(Certificate certificate, Certificate issuer) {
+    return isSignedBy(certificate, issuer.getPublicKey());
+  }
+
+  static boolean isSignedBy(Certificate certificate, PublicKey issuerKey) {
     try {
-      certificate.verify(issuer.getPublicKey());
+      certificate.verify(issuerKey);
       return true;
     } catch (GeneralSecurityException e) {
       return false;

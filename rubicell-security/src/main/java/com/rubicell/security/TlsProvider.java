@@ -133,14 +133,14 @@ public final class TlsProvider {
     List<X509Certificate> deviceAuthorities =
         Stream.concat(credentials.authorityCertificates().stream(), renewalAuthorities.stream())
             .toList();
-    SslContext ecdsa = credentials.createServerBuilder().trustManager(deviceAuthorities).build();
+    var ecdsa = new DeviceContext(credentials, deviceAuthorities);
     Path rsaDirectory = directory.resolve(CertificateAuthority.RSA_DIRECTORY);
-    SslContext rsa = ecdsa;
+    DeviceContext rsa = ecdsa;
     Instant expiry = credentials.certificate().getNotAfter().toInstant();
     if (Files.exists(rsaDirectory.resolve(Credentials.CERTIFICATE_FILE))) {
       Credentials rsaCredentials = Credentials.load(rsaDirectory);
       checkKeyMatchesCertificate(rsaCredentials, "SHA256withRSA", rsaDirectory);
-      rsa = rsaCredentials.createServerBuilder().trustManager(deviceAuthorities).build();
+      rsa = new DeviceContext(rsaCredentials, deviceAuthorities);
       expiry =
           Collections.min(List.of(expiry, rsaCredentials.certificate().getNotAfter().toInstant()));
     }

@@ -520,6 +520,13 @@ public final class BatteryClient {
       if (alternatives.hasNext()) {
         ConnectionAttempt attempt = startAttempt(alternatives);
         attempt.addHandshakesIfStalled(this::streamAlternatives, getHandshakeStallMillis());
+        Future<?> result = attempt.getResult();
+        result.addListener(
+            _ -> {
+              if (!result.isSuccess() && isEnabled) {
+                reportFailure(reason + ", and the failover failed: " + result.cause());
+              }
+            });
         handleResult(attempt, opened -> finishFailover(opened, reason));
       } else {
         finishFailover(Optional.empty(), reason);

@@ -39,6 +39,10 @@ public final class Benchmark implements AutoCloseable {
   private static final int CONNECTIONS_PER_GATEWAY = 15_000;
 
   private static final int CONNECTIONS_PER_SIMULATOR = 18_000;
+
+  /** The third of the clients that fail over keep their first sockets meanwhile. */
+  private static final int CONNECTIONS_PER_SIMULATOR_WITH_SITES = 14_000;
+
   private static final int BATTERIES_PER_PROCESS = 250_000;
   private static final int BATTERIES_PER_SHARD = 500_000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -88,7 +92,10 @@ public final class Benchmark implements AutoCloseable {
     progress.accept("Enrolling " + workload.fleet().size() + " batteries");
     Administration.enrolFleet(cluster.getDirectory(), workload.fleet());
     progress.accept("Connecting the fleet");
-    fleet.startProcesses(countProcesses(CONNECTIONS_PER_SIMULATOR), options.fieldArguments());
+    fleet.startProcesses(
+        countProcesses(
+            hasSiteFault() ? CONNECTIONS_PER_SIMULATOR_WITH_SITES : CONNECTIONS_PER_SIMULATOR),
+        options.fieldArguments());
     fleet.waitUntilConnected();
     ObjectNode serverFigures = replayWorkload();
 
@@ -223,10 +230,13 @@ public final class Benchmark implements AutoCloseable {
         .sum();
   }
 
+  private boolean hasSiteFault() {
+    return workload.listEvents(Fault.class).stream()
+        .anyMatch(fault -> fault.target() == FaultTarget.SITE);
+  }
+
   private ObjectNode createTopology() {
-    boolean hasSites =
-        workload.listEvents(Fault.class).stream()
-            .anyMatch(fault -> fault.target() == FaultTarget.SITE);
+    boolean hasSites = hasSiteFault();
     int gatewayCount =
         Math.max(
             countProcesses(CONNECTIONS_PER_SIMULATOR) + 1, countProcesses(CONNECTIONS_PER_GATEWAY));

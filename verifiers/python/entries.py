@@ -46,6 +46,7 @@ class EntryType(IntEnum):
     DERIVED_BASELINE = 65
     METER_CORRECTION = 68
     HOUSEHOLD_CHANGE = 74
+    SHARD_REBALANCE = 93
 
 
 REGISTRY_TYPES = {
@@ -57,6 +58,7 @@ REGISTRY_TYPES = {
     EntryType.RULESET_WITHDRAWAL,
     EntryType.RATING_RESTATEMENT,
     EntryType.HOUSEHOLD_CHANGE,
+    EntryType.SHARD_REBALANCE,
 }
 """A rating change is a registry entry too, once a version 2 ruleset is journaled."""
 RESTORE_ID_PREFIX = "rubicell-restore-epoch-"

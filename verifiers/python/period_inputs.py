@@ -68,8 +68,8 @@ class PeriodInputs:
         self._regions: dict[int, RegionInputs] = {}
         self._totals = FleetTotals(self.period_seconds)
         self.assessment_sums = AssessmentSums()
-        self._early_readings: dict[tuple[int, int], tuple[int, int]] = {}
-        """By battery and second, the energy and instruction index of each counted reading that another can replace."""
+        self._early_readings: dict[tuple[int, int], tuple[int, int, int]] = {}
+        """By battery and second, the shard, energy and instruction index of each counted early reading."""
         self.duplicate_count = 0
 
     def create_corrected(self, corrections: MeterCorrections) -> "PeriodInputs":
@@ -108,6 +108,7 @@ class PeriodInputs:
         allowance_j = METER_STEP_J if self.ruleset.has_baseline_rule else 0
         readings, is_early = decode_readings(entry.payload, self.period_seconds)
         is_early = is_early and self.ruleset.has_baseline_rule
+        is_rebalanced = self.registry.is_rebalanced
         current_region = current_instruction = -1
         if self.corrections.rows_by_battery:
             readings = [
@@ -115,18 +116,20 @@ class PeriodInputs:
                 for battery_index, second, energy, instruction in readings
             ]
         for battery_index, second, new_energy, new_instruction in readings:
-            if battery_index >= battery_count or shards[battery_index] != shard:
+            if battery_index >= battery_count or (shards[battery_index] != shard and not is_rebalanced):
                 battery = self.registry.get_battery(battery_index)
                 require_equal(f"shard of battery {battery.battery_id}", battery.shard, shard)
             changes: tuple[tuple[int, int, int], ...] = ((new_energy, new_instruction, 1),)
             masks, bit = totals.counted_masks[second >> 3], 1 << (second & 7)
             if masks[battery_index] & bit:
                 self.duplicate_count += 1
-                if is_early or (battery_index, second) not in self._early_readings:
+                early = self._early_readings.get((battery_index, second))
+                if early is None or (is_early and early[0] <= shard):
                     continue
-                changes += ((*self._early_readings.pop((battery_index, second)), -1),)
-            elif is_early:
-                self._early_readings[battery_index, second] = new_energy, new_instruction
+                del self._early_readings[battery_index, second]
+                changes += ((early[1], early[2], -1),)
+            if is_early:
+                self._early_readings[battery_index, second] = shard, new_energy, new_instruction
             masks[battery_index] |= bit
             for energy, instruction_index, sign in changes:
                 if region_indexes[battery_index] != current_region or instruction_index != current_instruction:

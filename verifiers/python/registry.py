@@ -163,6 +163,8 @@ class Registry:
         self.region_ids: list[str] = []
         self.region_creation_ms: list[int] = []
         self.batteries: list[Battery] = []
+        self.is_rebalanced = False
+        """Whether any shard may hold any battery's readings."""
         self._used_ids: dict[str, set[str]] = {"region": set(), "battery": set()}
         self._rulesets: dict[int, Ruleset] = {}
         self._first_version_2_period: int | None = None
@@ -212,6 +214,13 @@ class Registry:
                 if effective_period <= self.period:
                     for battery, household_id in zip(batteries, household_ids):
                         battery.household_id = household_id
+            case EntryType.SHARD_REBALANCE:
+                check_range("effective_period", reader.read_i64(), 0, 2**63 - 1)
+                end_indexes = reader.read_list(reader.read_i32)
+                check_range("count of end_indexes", len(end_indexes), 0, 1024)
+                for start_index, end_index in zip([0, *end_indexes], end_indexes):
+                    check_range("end_index", end_index, start_index, 2**31 - 1)
+                self.is_rebalanced = True
             case entry_type:
                 raise VerificationError(f"type {entry_type} cannot follow genesis in the registry")
         reader.require_end()

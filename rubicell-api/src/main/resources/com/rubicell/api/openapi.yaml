@@ -461,6 +461,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rebalance:
+    post:
+      operationId: rebalanceShards
+      summary: Divide the batteries equally among the metering shards, from effective_period
+      x-roles: [administrator]
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/market/system-prices:
     post:
       operationId: importSystemPrices

@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
       ClusterInitCommand.class,
       ClusterCommand.Update.class,
       ClusterCommand.AddShard.class,
+      ClusterRebalanceCommand.class,
       ClusterCommand.Up.class,
       ClusterStatusCommand.class,
       ClusterResumeCommand.class,
@@ -154,7 +155,7 @@ public final class ClusterCommand {
   @Command(
       name = "add-shard",
       description =
-          "Put a running metering shard into service. Batteries enrolled afterwards may use it.")
+          "Put a running metering shard into service. It gets batteries from imports and 'rebalance'.")
   static final class AddShard implements Callable<Integer> {
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
 

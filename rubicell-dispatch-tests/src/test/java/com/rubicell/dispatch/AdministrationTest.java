@@ -20,6 +20,7 @@ import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -32,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdministrationTest {
@@ -192,6 +194,37 @@ class AdministrationTest {
   }
 
   @Test
+  void rebalancesTheBatteriesThatAreNotRetiredFromAPeriodBoundary() {
+    List<String> retiredIds = IntStream.range(0, 8).mapToObj(index -> "north-" + index).toList();
+    var retirement =
+        new DispatchRequest.ChangeBatteries(
+            CALLER, DispatchRequest.BatteryAction.RETIRE, retiredIds);
+    runUntilEffective(assertInstanceOf(Committed.class, fixture.runCommand(retirement)));
+    fixture.appendEntry(new ShardAddition(CALLER, 2));
+    List<Integer> enrolledShards = listActiveShards();
+
+    Committed rebalance =
+        assertInstanceOf(
+            Committed.class, fixture.appendEntry(ShardRebalance.createProposal(CALLER)));
+
+    assertEquals(Optional.of(getCurrentPeriod() + 1), rebalance.effectivePeriod());
+    assertEquals(enrolledShards, listActiveShards());
+    runUntilEffective(rebalance);
+    fixture.getReplicas().forEach(fixture::restartReplica);
+    fixture.awaitLeader();
+    assertEquals(List.of(0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2), listActiveShards());
+    assertEquals(
+        rebalance.effectivePeriod(),
+        assertInstanceOf(
+                Committed.class, fixture.appendEntry(ShardRebalance.createProposal(CALLER)))
+            .effectivePeriod());
+    fixture.importRows(DispatchFixture.createRows("east", 3), false);
+    assertEquals(
+        List.of(0, 1, 2),
+        IntStream.range(0, 3).mapToObj(index -> findBattery("east-" + index).shard()).toList());
+  }
+
+  @Test
   void refusesRulesetForPeriodThatHasBegun() {
     byte[] json = Ruleset.createDefault(10).toCanonicalJson();
     assertInstanceOf(
@@ -312,6 +345,18 @@ class AdministrationTest {
 
   private List<Integer> countBatteries() {
     return fixture.listRegions().stream().map(DispatchReply.RegionStatus::countBatteries).toList();
+  }
+
+  private void runUntilEffective(Committed change) {
+    long startMillis =
+        change.effectivePeriod().orElseThrow() * DispatchFixture.PERIOD_SECONDS * 1000;
+    fixture.runForMillis(startMillis + 2000 - fixture.simulation.getTimeMillis());
+  }
+
+  private List<Integer> listActiveShards() {
+    return IntStream.range(8, 20)
+        .mapToObj(index -> findBattery((index < 10 ? "north-" : "south-") + index % 10).shard())
+        .toList();
   }
 
   private DispatchReply.BatteryStatus findBattery(String batteryId) {

@@ -16,6 +16,7 @@ import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.dispatch.request.DispatchRequest.ImportMarketValues;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.restriction.RestrictionCommands;
+import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -37,6 +38,7 @@ import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
@@ -70,6 +72,9 @@ final class CommandProcessor {
 
   /** An import takes a step at least every 100 ms, however dense the instructions are. */
   private static final int MAX_IMPORT_POSTPONEMENT_COUNT = 50;
+
+  /** Every gateway that reaches the leader then knows a rebalance before it takes effect. */
+  private static final long REBALANCE_LEAD_MILLIS = 2000;
 
   private final LeaderLog log;
   private final DispatchState state;
@@ -213,6 +218,7 @@ final class CommandProcessor {
       case Append(RestrictionAddition addition) ->
           restrictions.addRestrictions(addition, item.responder());
       case Append(RestrictionEnd end) -> restrictions.endRestrictions(end, item.responder());
+      case Append(ShardRebalance proposal) -> rebalanceShards(item, proposal.caller(), timeMillis);
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
   }
@@ -325,6 +331,7 @@ final class CommandProcessor {
           RulesetWithdrawal _,
           RevocationEntry _,
           ShardAddition _,
+          ShardRebalance _,
           RevisionRequest _,
           MeterCorrectionProposal _,
           MeterCorrectionDecision _,
@@ -380,6 +387,23 @@ final class CommandProcessor {
       EntryValidator.findError(state, settings, entry, timeMillis)
           .ifPresentOrElse(
               error -> reject(item, error), () -> commitEntry(item, entry, timeMillis));
+    }
+  }
+
+  private void rebalanceShards(Item item, String caller, long timeMillis) {
+    ShardRebalance rebalance =
+        state.planRebalance(caller, state.getPeriod(timeMillis + REBALANCE_LEAD_MILLIS) + 1);
+    List<ShardMap.Assignment> assignments = state.getShardMap().assignments();
+    if (state.getShardCount() == 1) {
+      reject(item, "the cluster has one metering shard; add another before rebalancing");
+    } else if (rebalance.getBatteryCount() == 0) {
+      reject(item, "no battery is enrolled; an import divides its batteries among the shards");
+    } else if (!assignments.isEmpty()
+        && Arrays.equals(assignments.getLast().endIndexByShard(), rebalance.endIndexByShard())) {
+      long period = state.getPeriod(assignments.getLast().firstSecond() * 1000);
+      item.responder().accept(new Committed(log.getAppliedIndex(), Optional.of(period)));
+    } else {
+      commitEntry(item, rebalance, timeMillis);
     }
   }
 
@@ -516,6 +540,7 @@ final class CommandProcessor {
           case RulesetEntry ruleset -> Optional.of(ruleset.effectivePeriod());
           case RulesetWithdrawal withdrawal -> Optional.of(withdrawal.effectivePeriod());
           case BatteryRetirement retirement -> Optional.of(retirement.effectivePeriod());
+          case ShardRebalance rebalance -> Optional.of(rebalance.effectivePeriod());
           default -> Optional.empty();
         });
   }

@@ -22,6 +22,7 @@ import com.rubicell.dispatch.seal.SealContext;
 import com.rubicell.dispatch.split.ChargeLedger;
 import com.rubicell.dispatch.split.WearLedger;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -29,6 +30,7 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Since;
@@ -164,6 +166,19 @@ public final class DispatchState implements DeliveryHost, SealContext {
   void applyRatingChange(long timeMillis, RatingChange change) {
     ratingHistory.recordChange(timeMillis, change, index -> fleet.getBattery(index).rating());
     fleet.applyRatingChange(change);
+  }
+
+  void applyRebalance(ShardRebalance rebalance) {
+    registry.applyRebalance(
+        rebalance,
+        getPeriodStartMillis(rebalance.effectivePeriod()) / 1000,
+        fleet.countActiveBatteries());
+  }
+
+  /** Returns equal ranges of the batteries that are not retired, from {@code effectivePeriod}. */
+  public ShardRebalance planRebalance(String caller, long effectivePeriod) {
+    return new ShardRebalance(
+        caller, effectivePeriod, fleet.divideActiveBatteries(getShardCount()));
   }
 
   void applyDeclarationChange(EntryHeader header, DeclarationChange change) {
@@ -334,6 +349,11 @@ public final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public int getShardCount() {
     return registry.getShardCount();
+  }
+
+  @Override
+  public ShardMap getShardMap() {
+    return registry.getShardMap();
   }
 
   @Override

@@ -59,7 +59,11 @@ final class CreditScheduler {
   private int tickAllowance;
 
   /** A connection has at most one request or credit, so this replaces an earlier one. */
-  void requestCredit(DeviceConnection connection, int requestedCount) {
+  void requestCredit(
+      DeviceConnection connection,
+      int requestedCount,
+      ReadingUploader uploader,
+      long journalSecond) {
     withdrawRequest(connection);
     int readingCount =
         Math.min(
@@ -73,8 +77,14 @@ final class CreditScheduler {
       CreditWindow window = windowsByHub.computeIfAbsent(connection, _ -> new CreditWindow());
       addRequest(ALL_SHARDS, connection, Math.min(readingCount, window.getReadingCount()));
     } else if (session != null) {
+      long second =
+          connection.getDevice().backlogSecond == 0
+              ? journalSecond
+              : connection.getDevice().backlogSecond;
+      // The next request follows further backlog, or else starts a new one.
+      connection.getDevice().backlogSecond = 0;
       addRequest(
-          session.getEnrolment().shard(),
+          uploader.findShard(session.getEnrolment(), second),
           connection,
           Math.min(readingCount, ProtocolLimits.MESSAGE_READING_COUNT));
     }

@@ -27,6 +27,9 @@ final class Device {
   long allowanceBytes;
   int creditedReadingCount;
 
+  /** The second whose shard a battery's next backlog message is expected to need, or 0. */
+  long backlogSecond;
+
   /** Null unless this is a hub. */
   final @Nullable HubBatteries hubBatteries;
 

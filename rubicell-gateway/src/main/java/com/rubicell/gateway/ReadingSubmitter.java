@@ -126,6 +126,9 @@ final class ReadingSubmitter implements UploadListener {
     packetId = messageId;
     isBacklog = isBacklogMessage;
     isLive = !isBacklogMessage;
+    if (isBacklog) {
+      connection.getDevice().backlogSecond = received.getSecond(received.getReadingCount() - 1);
+    }
     held = null;
     submitReadings(received, isLive && !connection.isResend());
   }
@@ -286,6 +289,7 @@ final class ReadingSubmitter implements UploadListener {
     }
     holdMessage().rejection = SHARD_UNAVAILABLE;
     if (isBacklog) {
+      getSource().getDevice().backlogSecond = readings.getSecond(row);
       gateway.credits.postponeCredit(getSource(), gateway.getTickMillis());
     }
   }

@@ -150,7 +150,11 @@ final class ReportProcessor implements ReportHandler {
     // A resent message may precede the subscription, and its readings must still be taken.
     DeviceConnection subscriber = getSource().getDevice().findSubscriber();
     if (subscriber != null) {
-      gateway.credits.requestCredit(subscriber, readingCount);
+      gateway.credits.requestCredit(
+          subscriber,
+          readingCount,
+          gateway.uploader,
+          gateway.delivery.getJournalTimeMillis() / 1000);
     }
   }
 

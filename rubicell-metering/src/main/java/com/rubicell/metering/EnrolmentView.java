@@ -2,7 +2,7 @@ package com.rubicell.metering;
 
 import java.util.concurrent.TimeUnit;
 
-/** The times of the dispatch journal against which a gateway validates readings. */
+/** The state of the dispatch journal by which a gateway validates and routes readings. */
 public interface EnrolmentView {
   /** No span of 28 calendar months is longer than 854 days. */
   long CORRECTION_HORIZON_SECONDS = TimeUnit.DAYS.toSeconds(854);
@@ -17,4 +17,6 @@ public interface EnrolmentView {
    * Returns false while journal time stands still, because the clocks are behind the last entry.
    */
   boolean isJournalTimeAdvancing();
+
+  ShardMap getShardMap();
 }

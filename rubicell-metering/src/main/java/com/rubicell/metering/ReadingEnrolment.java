@@ -2,6 +2,9 @@ package com.rubicell.metering;
 
 /** The part of a battery's enrolment that validates and routes its readings. */
 public interface ReadingEnrolment {
+  int batteryIndex();
+
+  /** Returns the shard of the enrolment, which a {@link ShardMap} may replace. */
   int shard();
 
   /** Returns the first Unix second for which the battery may report. */

@@ -112,13 +112,14 @@ public final class ReadingUploader {
       return;
     }
     int slot = submissions.allocateSlot(token, readingCount);
+
     long journalSecond = getJournalSecond();
     for (int row = 0; row < readingCount; row++) {
       ReadingEnrolment battery = enrolmentByRow.get(row);
       ReadingRefusal refusal = validator.findRefusal(readings, row, battery, journalSecond);
       if (refusal == null) {
         listener.handleReadingValid(row);
-        UploadQueue queue = getQueue(battery.shard(), backlog);
+        UploadQueue queue = getQueue(findShard(battery, readings.getSecond(row)), backlog);
         if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
           deferReading(slot, row, ReadingDeferral.SHARD_UNAVAILABLE);
         } else {
@@ -132,6 +133,10 @@ public final class ReadingUploader {
         deferReading(slot, row, ReadingDeferral.UNDECIDED);
       }
     }
+  }
+
+  public int findShard(ReadingEnrolment battery, long second) {
+    return enrolment.getShardMap().findShard(battery.batteryIndex(), battery.shard(), second);
   }
 
   /** Gives a shard its part of the credit. Call it for each battery that attaches. */

@@ -21,6 +21,8 @@ import java.util.function.Predicate;
 
 /** Two real shards and one uploader. A battery's shard is its index modulo 2. */
 final class MeteringFixture implements EnrolmentView, UploadListener {
+  ShardMap shardMap = ShardMap.EMPTY;
+
   static final int PERIOD_SECONDS = 1800;
   static final long START_SECOND = Simulation.START_TIME_MILLIS / 1000;
   static final int RETIRED_BATTERY_INDEX = 100_000;
@@ -186,6 +188,11 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   @Override
   public long getJournalTimeMillis() {
     return simulation.getTimeMillis();
+  }
+
+  @Override
+  public ShardMap getShardMap() {
+    return shardMap;
   }
 
   @Override

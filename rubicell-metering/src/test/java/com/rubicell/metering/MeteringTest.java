@@ -43,6 +43,20 @@ class MeteringTest {
   }
 
   @Test
+  void sendsALateReadingToTheShardOfItsOwnSecond() {
+    List<Reading> earlier = createReadings(0, START_SECOND - 60, 20);
+    fixture.commitReadings(earlier);
+    fixture.shardMap =
+        ShardMap.EMPTY.withAssignment(new ShardMap.Assignment(START_SECOND - 30, new int[] {0, 1}));
+    List<Reading> all = createReadings(0, START_SECOND - 60, 60);
+    fixture.commitReadings(all);
+    fixture.commitReadings(all);
+
+    assertEquals(all.subList(0, 30), fixture.readJournal(0));
+    assertEquals(all.subList(30, 60), fixture.readJournal(1));
+  }
+
+  @Test
   void refusedReadingsBlockNoOther() {
     List<Reading> valid =
         List.of(

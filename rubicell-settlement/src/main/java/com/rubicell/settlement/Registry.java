@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.period.Eligibility;
@@ -50,7 +51,8 @@ public final class Registry {
           DispatchEntryType.RULESET.getNumber(),
           DispatchEntryType.RULESET_WITHDRAWAL.getNumber(),
           DispatchEntryType.RATING_RESTATEMENT.getNumber(),
-          DispatchEntryType.HOUSEHOLD_CHANGE.getNumber());
+          DispatchEntryType.HOUSEHOLD_CHANGE.getNumber(),
+          DispatchEntryType.SHARD_REBALANCE.getNumber());
 
   private final List<String> regionIds = new ArrayList<>();
   private final LongArrayList regionCreationMillis = new LongArrayList();
@@ -65,6 +67,7 @@ public final class Registry {
   private RulesetTimeline rulesets = new RulesetTimeline();
   private final NavigableMap<Long, DispatchEntry> rulesetEntryByIndex = new TreeMap<>();
   private @Nullable Genesis genesis;
+  private boolean isRebalanced;
   private int[] indexesSortedById = new int[0];
 
   /** {@link CarriedState#isRegistryEntry} decides for one entry of such a type. */
@@ -94,6 +97,7 @@ public final class Registry {
     copy.rulesets = rulesets.copy();
     copy.rulesetEntryByIndex.putAll(rulesetEntryByIndex);
     copy.genesis = genesis;
+    copy.isRebalanced = isRebalanced;
     copy.indexesSortedById = sortBatteries();
     return copy;
   }
@@ -121,6 +125,7 @@ public final class Registry {
         checkBatteryIndexes(change.batteryIndexes());
         householdChanges.add(change);
       }
+      case ShardRebalance _ -> isRebalanced = true;
       case RulesetEntry entry -> applyRuleset(header, entry);
       case RulesetWithdrawal withdrawal -> {
         checkFuturePeriod(header, withdrawal.effectivePeriod());
@@ -212,7 +217,8 @@ public final class Registry {
     }
     int[] partitionKeys = new int[regionIndexes.length];
     Arrays.setAll(
-        partitionKeys, i -> PeriodFleet.encodePartitionKey(regionIndexes[i], shards.getInt(i)));
+        partitionKeys,
+        i -> PeriodFleet.encodePartitionKey(regionIndexes[i], isRebalanced ? 0 : shards.getInt(i)));
     return new PeriodFleet(
         regionIds,
         regionCreationMillis.toLongArray(),
@@ -221,7 +227,8 @@ public final class Registry {
         shards.toIntArray(),
         partitionKeys,
         expectedCounts,
-        sortBatteries());
+        sortBatteries(),
+        isRebalanced);
   }
 
   /** Returns the changes in journal order. */

@@ -53,6 +53,10 @@ final class FleetModel {
     return batteryIds.get(batteryIndex);
   }
 
+  int getBatteryIndex(String batteryId) {
+    return batteryIds.indexOf(batteryId);
+  }
+
   boolean hasRetirement(String batteryId) {
     return retirementSecondById.containsKey(batteryId);
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,13 @@ final class GatewayNode extends SimulatedNode {
     shedder =
         new ConnectionShedder(
             newEnvironment, context.settings(), gateway, () -> gatewayIds, MAX_CONNECTION_COUNT);
+  }
+
+  /** Returns nothing before the first grant, without which the process takes no reading. */
+  OptionalLong findAppliedIndex() {
+    return gateway != null && gateway.getDelivery().isReady()
+        ? OptionalLong.of(gateway.getDelivery().getAppliedIndex())
+        : OptionalLong.empty();
   }
 
   boolean acceptsConnections() {

@@ -19,29 +19,45 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks that the metering journals hold each acknowledged reading, at most one value of each rank,
- * and nothing invented.
+ * Checks that the metering journals hold each acknowledged reading, at most one value of each rank
+ * in a shard, and nothing invented. Only a gateway that lacks a rebalance may use another shard.
  */
 final class ReadingChecker {
   private record ReadingKey(String batteryId, long second) {}
 
+  private record JournaledKey(int journalId, ReadingKey key) {}
+
   private final RunContext context;
+  private final ShardModel shards;
   private final FleetModel fleet;
   private final ReadingBatch batch = new ReadingBatch();
   private final Set<Reading> validReadings = new HashSet<>();
   private final Set<Reading> replacementReadings = new HashSet<>();
+  private final Set<Reading> alteredCopies = new HashSet<>();
+
+  /** {@link ShardModel#computeKnownIndex} at the time at which each second was first metered. */
+  private final Map<ReadingKey, Long> knownIndexByKey = new HashMap<>();
+
   private final Map<Integer, Long> cutIndexByJournal = new HashMap<>();
 
   /** The index of the first reading batch that holds each committed reading. */
-  private final Map<ReadingKey, Long> batchIndexByKey = new HashMap<>();
+  private final Map<JournaledKey, Long> batchIndexByKey = new HashMap<>();
 
   /** The readings in batches that are not early. */
-  private final Set<ReadingKey> finalKeys = new HashSet<>();
+  private final Set<JournaledKey> finalKeys = new HashSet<>();
+
+  /** The journal of the first batch that holds each reading. */
+  private final Map<ReadingKey, Integer> batchJournalByKey = new HashMap<>();
+
+  /** The journal of the first entry of each early reading. */
+  private final Map<ReadingKey, Integer> earlyJournalByKey = new HashMap<>();
 
   /** The first entry of each early reading. */
-  private final Map<ReadingKey, EntryHeader> earlyHeaderByKey = new LinkedHashMap<>();
+  private final Map<JournaledKey, EntryHeader> earlyHeaderByKey = new LinkedHashMap<>();
 
-  ReadingChecker(RunContext context, CommittedJournals journals, FleetModel fleet) {
+  ReadingChecker(
+      RunContext context, CommittedJournals journals, FleetModel fleet, ShardModel shards) {
+    this.shards = shards;
     this.context = context;
     this.fleet = fleet;
     journals.addEntryListener(
@@ -62,22 +78,27 @@ final class ReadingChecker {
 
   void recordValidReading(Reading reading) {
     validReadings.add(reading);
+    knownIndexByKey.putIfAbsent(
+        new ReadingKey(reading.batteryId(), reading.second()), shards.computeKnownIndex());
   }
 
   /**
    * Records a second value of an acknowledged reading. Only a batch that is not early may hold it,
-   * and only if the acknowledged value was early.
+   * and only if the acknowledged value was early. So may a shard that the acknowledged value
+   * missed.
    */
   void recordAlteredCopy(Reading copy) {
     var key = new ReadingKey(copy.batteryId(), copy.second());
-    if (earlyHeaderByKey.containsKey(key) && !finalKeys.contains(key)) {
+    alteredCopies.add(copy);
+    Integer journalId = earlyJournalByKey.get(key);
+    if (journalId != null && !finalKeys.contains(new JournaledKey(journalId, key))) {
       replacementReadings.add(copy);
     }
   }
 
   boolean isAwaitingCommit(Reading reading) {
     return validReadings.contains(reading)
-        && !batchIndexByKey.containsKey(new ReadingKey(reading.batteryId(), reading.second()));
+        && !batchJournalByKey.containsKey(new ReadingKey(reading.batteryId(), reading.second()));
   }
 
   void checkRefusal(Reading reading, String reason) {
@@ -93,7 +114,7 @@ final class ReadingChecker {
     var key = new ReadingKey(batteryId, second);
     context.statistics().incrementCount("readings acknowledged");
     Check.P3_READING.require(
-        batchIndexByKey.containsKey(key) || earlyHeaderByKey.containsKey(key),
+        batchJournalByKey.containsKey(key) || earlyJournalByKey.containsKey(key),
         () -> key + " was acknowledged, but is not committed");
   }
 
@@ -122,7 +143,10 @@ final class ReadingChecker {
   private void checkCommittedBatch(Entry entry) {
     boolean isEarly = isEarlyBatch(entry);
     for (Reading reading : decodeReadings(entry)) {
-      var key = new ReadingKey(reading.batteryId(), reading.second());
+      var key =
+          new JournaledKey(
+              entry.header().journalId(), new ReadingKey(reading.batteryId(), reading.second()));
+      batchJournalByKey.putIfAbsent(key.key(), key.journalId());
       boolean isFirst = batchIndexByKey.putIfAbsent(key, entry.header().index()) == null;
       Check.P3_READING.require(
           isEarly ? isFirst : finalKeys.add(key), () -> reading + " is committed twice");
@@ -132,7 +156,7 @@ final class ReadingChecker {
       if (!isEarly && replacementReadings.contains(reading)) {
         context.statistics().incrementCount("early readings replaced");
       } else {
-        checkValue(reading);
+        checkValue(reading, key);
       }
       checkShard(reading, entry.header().journalId());
     }
@@ -142,19 +166,21 @@ final class ReadingChecker {
     var change = EarlyReadingChange.decode(entry.payload());
     for (EarlyReading early : change.added()) {
       context.statistics().incrementCount("early readings committed");
-      ReadingKey key = createKey(early);
-      if (!batchIndexByKey.containsKey(key)) {
-        earlyHeaderByKey.putIfAbsent(key, entry.header());
+      JournaledKey journaledKey = createKey(entry, early);
+      ReadingKey key = journaledKey.key();
+      if (!batchIndexByKey.containsKey(journaledKey)) {
+        earlyHeaderByKey.putIfAbsent(journaledKey, entry.header());
+        earlyJournalByKey.putIfAbsent(key, journaledKey.journalId());
         var reading =
             new Reading(
                 key.batteryId(), key.second(), early.energyJoules(), early.instructionIndex());
-        checkValue(reading);
+        checkValue(reading, journaledKey);
         checkShard(reading, entry.header().journalId());
       }
     }
     for (EarlyReading early : change.removed()) {
       Check.P3_READING.require(
-          batchIndexByKey.containsKey(createKey(early)),
+          batchIndexByKey.containsKey(createKey(entry, early)),
           () -> early + " is removed, but is in no reading batch");
     }
   }
@@ -171,24 +197,39 @@ final class ReadingChecker {
             Check.P3_READING.require(
                 header.journalId() != cut.journalId()
                     || header.index() > cut.index()
-                    || key.second() >= endSecond
+                    || key.key().second() >= endSecond
                     || batchIndexByKey.getOrDefault(key, Long.MAX_VALUE) <= cut.index(),
                 () -> "seal " + seal.number() + " omits the early " + key));
   }
 
-  private ReadingKey createKey(EarlyReading early) {
-    return new ReadingKey(fleet.getBatteryId(early.batteryIndex()), early.second());
+  private JournaledKey createKey(Entry entry, EarlyReading early) {
+    return new JournaledKey(
+        entry.header().journalId(),
+        new ReadingKey(fleet.getBatteryId(early.batteryIndex()), early.second()));
   }
 
-  private void checkValue(Reading reading) {
+  private void checkValue(Reading reading, JournaledKey key) {
+    boolean isInOtherShard =
+        batchJournalByKey.getOrDefault(key.key(), key.journalId()) != key.journalId()
+            || earlyJournalByKey.getOrDefault(key.key(), key.journalId()) != key.journalId();
+    if (isInOtherShard) {
+      context.statistics().incrementCount("readings committed in a second shard");
+    }
     Check.P3_READING.require(
-        validReadings.contains(reading),
+        validReadings.contains(reading) || (isInOtherShard && alteredCopies.contains(reading)),
         () -> reading + " is committed, but is not a valid metered value");
   }
 
   private void checkShard(Reading reading, int journalId) {
+    if (journalId != JournalIds.forShard(fleet.getShard(reading.batteryId()))) {
+      context.statistics().incrementCount("readings committed in a rebalanced shard");
+    }
+    long knownIndex =
+        knownIndexByKey.getOrDefault(new ReadingKey(reading.batteryId(), reading.second()), 0L);
     Check.P3_READING.require(
-        journalId == JournalIds.forShard(fleet.getShard(reading.batteryId())),
+        shards
+            .listJournalIds(reading.batteryId(), reading.second(), knownIndex)
+            .contains(journalId),
         () -> reading + " is in journal " + journalId + ", which is not its shard's");
   }
 }

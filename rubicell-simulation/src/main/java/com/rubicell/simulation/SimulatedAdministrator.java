@@ -15,6 +15,7 @@ import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.settlement.Ruleset;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ import java.util.stream.IntStream;
 final class SimulatedAdministrator {
   private static final String CALLER = "administrator:simulation";
   private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-  private static final int MAX_JOURNAL_COUNT = 4;
+  private static final int MAX_JOURNAL_COUNT = 5;
 
   private final RunContext context;
   private final SimulatedCluster cluster;
@@ -96,9 +97,7 @@ final class SimulatedAdministrator {
         enqueueCommand(new Append(new SystemPrice(CALLER, period, context.getRandom().nextInt())));
       }
       default -> {
-        if (cluster.getJournalCount() < MAX_JOURNAL_COUNT) {
-          enqueueCommand(new Append(new ShardAddition(CALLER, cluster.getJournalCount() - 1)));
-          cluster.addJournal();
+        if (addShard()) {
           importRows(
               cluster.addDevice(context.getRandom().nextInt(1, 3)).stream()
                   .map(added -> createRow(added, regionId))
@@ -106,6 +105,23 @@ final class SimulatedAdministrator {
         }
       }
     }
+  }
+
+  void rebalanceShards() {
+    if (cluster.getJournalCount() == 2 || context.drawBoolean(0.7)) {
+      var _ = addShard();
+    }
+    enqueueCommand(new Append(ShardRebalance.createProposal(CALLER)));
+  }
+
+  /** Returns false if the cluster has its greatest number of shards. */
+  private boolean addShard() {
+    if (cluster.getJournalCount() == MAX_JOURNAL_COUNT) {
+      return false;
+    }
+    enqueueCommand(new Append(new ShardAddition(CALLER, cluster.getJournalCount() - 1)));
+    cluster.addJournal();
+    return true;
   }
 
   /** Adds a zone's limits, an opt-out, a battery's limits or a reserve. */

@@ -64,7 +64,9 @@ final class SimulatedCluster {
     fleet = new FleetModel(context.settings(), journals);
     scheduleChecker = new ScheduleChecker(context, journals);
     setpointChecker = new SetpointChecker(context, journals, scheduleChecker, fleet);
-    readingChecker = new ReadingChecker(context, journals, fleet);
+    readingChecker =
+        new ReadingChecker(
+            context, journals, fleet, new ShardModel(context, journals, fleet, gateways));
     restrictionChecker = new RestrictionChecker(context, journals, fleet, batteries);
     sealChecker = new SealChecker(context, journals);
     regionIds = List.of("north", "south", "west").subList(0, context.getRandom().nextInt(1, 4));

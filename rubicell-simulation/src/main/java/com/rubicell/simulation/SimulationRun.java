@@ -141,10 +141,12 @@ final class SimulationRun {
     faults.startRandomFaults();
     double faultProbability = context.drawElement(List.of(0.01, 0.03, 0.06, 0.2));
     double instructionProbability = context.drawElement(List.of(0.02, 0.1, 0.4));
+    double rebalanceProbability = context.drawElement(List.of(0.0, 0.008));
     for (int step = context.getRandom().nextInt(200, 700); step > 0; step--) {
       scheduleInStep(faultProbability, faults::injectRandomFault);
       scheduleInStep(instructionProbability, operator::submitRandomInstruction);
       scheduleInStep(0.005, administrator::sendRandomCommand);
+      scheduleInStep(rebalanceProbability, administrator::rebalanceShards);
       runStep(faults);
     }
   }

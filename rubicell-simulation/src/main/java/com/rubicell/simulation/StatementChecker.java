@@ -43,10 +43,13 @@ final class StatementChecker {
 
   private record ReadingKey(String batteryId, long second) {}
 
+  /** {@code rank} is the journal id of an early value, and otherwise 0. The lowest counts. */
+  private record RankedValue(int rank, long joules) {}
+
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final Map<Long, Totals> sealedTotalsByPeriod = new HashMap<>();
-  private final Map<ReadingKey, Reading> sealedEarlyReadings = new HashMap<>();
+  private final Map<ReadingKey, RankedValue> countedValueByKey = new HashMap<>();
 
   /** What a period's totals gain if the values that outrank early ones count instead. */
   private final Map<Long, Totals> replacementTotalsByPeriod = new HashMap<>();
@@ -143,17 +146,18 @@ final class StatementChecker {
   }
 
   private void addSealedBatch(Entry entry) {
-    boolean isEarly = cluster.readingChecker.isEarlyBatch(entry);
+    int rank = cluster.readingChecker.isEarlyBatch(entry) ? entry.header().journalId() : 0;
     long period = entry.header().period();
     for (Reading reading : cluster.readingChecker.decodeReadings(entry)) {
       var key = new ReadingKey(reading.batteryId(), reading.second());
-      Reading early =
-          isEarly ? sealedEarlyReadings.put(key, reading) : sealedEarlyReadings.remove(key);
-      if (early == null) {
-        sealedTotalsByPeriod.merge(period, new Totals(1, reading.energyJoules()), Totals::add);
-      } else {
+      var value = new RankedValue(rank, reading.energyJoules());
+      RankedValue counted = countedValueByKey.putIfAbsent(key, value);
+      if (counted == null) {
+        sealedTotalsByPeriod.merge(period, new Totals(1, value.joules()), Totals::add);
+      } else if (rank < counted.rank()) {
+        countedValueByKey.put(key, value);
         replacementTotalsByPeriod.merge(
-            period, new Totals(0, reading.energyJoules() - early.energyJoules()), Totals::add);
+            period, new Totals(0, value.joules() - counted.joules()), Totals::add);
       }
     }
   }

@@ -21,6 +21,7 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
@@ -65,6 +66,8 @@ public final class RandomJournals {
 
   private RulesetTimeline rulesets = new RulesetTimeline();
   private boolean hasHouseholds;
+  private boolean hasRebalance;
+  private boolean isRebalanced;
 
   private RandomJournals(
       long seed, int firstAlgorithmVersion, int lastAlgorithmVersion, Consumer<Entry> consumer) {
@@ -119,11 +122,27 @@ public final class RandomJournals {
     generator.writeRanges();
   }
 
+  /**
+   * From a rebalance on, writes any battery's readings to any shard. The versions are those of
+   * {@link #writeHouseholdJournals}.
+   */
+  public static void writeRebalancedJournals(long seed, Consumer<Entry> consumer) {
+    int version = List.of(2, 4, 4, 3).get(Math.floorMod(seed, 4));
+    var generator = new RandomJournals(seed, version == 2 ? 1 : version, version, consumer);
+    generator.hasRebalance = true;
+    generator.writeRanges();
+  }
+
   private void writeRanges() {
     enrolBatteries();
     for (int seal = 0; seal < SEAL_COUNT; seal++) {
       if (seal == UPGRADE_SEAL && lastAlgorithmVersion > 1 && !rulesets.hasSpanRule()) {
         upgradeAlgorithm();
+      }
+      if (seal == 1 && hasRebalance) {
+        journals.addShard();
+        journals.appendEntry(new ShardRebalance(CALLER, getCurrentPeriod() + 1, new int[] {0, 1}));
+        isRebalanced = true;
       }
       writeRange(seal == SEAL_COUNT / 2);
     }
@@ -358,7 +377,8 @@ public final class RandomJournals {
   }
 
   private void writeReadings() {
-    int shard = selectValue(shardByBattery);
+    int shard =
+        isRebalanced ? random.nextInt(journals.getShardCount()) : selectValue(shardByBattery);
     long period = drawPeriod();
     int currentSecond = (int) (journals.getTimeMillis() / 1000 % periodSeconds);
     var batch = new ReadingBatchBuilder();
@@ -377,7 +397,7 @@ public final class RandomJournals {
           };
       int joules = (int) (drawWatts() / 3);
       for (int second = startSecond;
-          shardByBattery.get(battery) == shard && second < endSecond;
+          (isRebalanced || shardByBattery.get(battery) == shard) && second < endSecond;
           second++) {
         batch.addReading(battery, second, joules + random.nextInt(3), instructionIndex);
       }

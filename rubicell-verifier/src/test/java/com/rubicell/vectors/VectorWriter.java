@@ -16,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-]SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-|rebalanced-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -60,6 +60,9 @@ public final class VectorWriter {
       case String _ when name.startsWith("baselines-") ->
           RandomJournals.writeBaselineJournals(
               Long.parseLong(name.substring("baselines-".length())), settler::appendEntry);
+      case String _ when name.startsWith("rebalanced-") ->
+          RandomJournals.writeRebalancedJournals(
+              Long.parseLong(name.substring("rebalanced-".length())), settler::appendEntry);
       case String _ when name.startsWith("payout-") ->
           RandomJournals.writeHouseholdJournals(
               Long.parseLong(name.substring("payout-".length())), settler::appendEntry);

@@ -21,7 +21,14 @@ class PythonVerifierTest {
         .mapToObj(seed -> Long.toString(100 + seed))
         .flatMap(
             name ->
-                Stream.of("", "spans-", "reversals-", "baselines-", "homes-", "corrections-")
+                Stream.of(
+                        "",
+                        "spans-",
+                        "reversals-",
+                        "baselines-",
+                        "homes-",
+                        "corrections-",
+                        "rebalanced-")
                     .map(prefix -> prefix + name));
   }
 

@@ -29,6 +29,7 @@ import org.erdtman.jcs.JsonCanonicalizer;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomJournalsTest {
   static LongStream generateSeeds() {
@@ -60,6 +61,17 @@ class RandomJournalsTest {
     for (Statement statement : settleAndVerify(entries, directory)) {
       assertEquals("rubicell-statement/3", statement.format());
     }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void settlesAsTheFullReplayDoesAfterARebalance(long seed, @TempDir Path directory)
+      throws IOException {
+    var entries = new ArrayList<Entry>();
+    RandomJournals.writeRebalancedJournals(seed, entries::add);
+    assertTrue(
+        settleAndVerify(entries, directory).stream()
+            .anyMatch(statement -> statement.readings().duplicates() > 0));
   }
 
   private static List<Statement> settleAndVerify(List<Entry> entries, Path directory)

@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.vectors.BundleSigner;
@@ -43,7 +44,9 @@ class UnsealedReplayTest {
     /** A reading arrives long before its second, so its class is not final when it is reached. */
     EARLY_READING,
     /** The last seal cuts a shard before entries that were already replayed. */
-    OLD_CUT
+    OLD_CUT,
+    /** After a rebalance, shard 0 gets another value of each of shard 1's seconds, 30 s later. */
+    REBALANCE
   }
 
   @TempDir private Path directory;
@@ -59,7 +62,8 @@ class UnsealedReplayTest {
     "2,LIVE,7,0",
     "2,OLD_CUT,8,0",
     "2,BACKLOG,9,0",
-    "4,BACKLOG,10,0"
+    "4,BACKLOG,10,0",
+    "4,REBALANCE,11,0"
   })
   void writesTheSameFiles(
       int algorithmVersion, Scenario scenario, long seed, int expectedFallbackCount)
@@ -119,6 +123,9 @@ class UnsealedReplayTest {
             new Ruleset.PayAsInstructed(
                 algorithmVersion, 60, 200, 15_000_000, random.nextInt(1, 20)),
             entries::add);
+    if (scenario == Scenario.REBALANCE) {
+      journals.appendEntry(new ShardRebalance(SyntheticJournals.CALLER, FIRST_PERIOD, new int[0]));
+    }
     int batteryCount = 0;
     for (int second = 0; second <= PERIOD_COUNT * PERIOD_SECONDS + CLOSE_GRACE_SECONDS; second++) {
       journals.advanceTime(journals.getPeriodStartMillis(FIRST_PERIOD) + second * 1000L);
@@ -157,6 +164,11 @@ class UnsealedReplayTest {
               battery, secondOffset, random.nextInt(-5_000_000, 5_000_000), instructionIndex);
         }
         journals.appendReadings(shard, FIRST_PERIOD + second / PERIOD_SECONDS, batch.encode());
+      }
+      if (scenario == Scenario.REBALANCE && second % PERIOD_SECONDS >= 30) {
+        var batch = new ReadingBatchBuilder();
+        batch.addReading(1, second % PERIOD_SECONDS - 30, 77, 0);
+        journals.appendReadings(0, FIRST_PERIOD + second / PERIOD_SECONDS, batch.encode());
       }
       if (second > PERIOD_SECONDS && second % PERIOD_SECONDS == CLOSE_GRACE_SECONDS) {
         Seal seal = journals.cutJournals(journals.getNextOpenPeriod(), false);

@@ -8,6 +8,7 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.transport.NodeContext;
 import java.util.List;
 import java.util.function.Function;
@@ -23,13 +24,12 @@ public final class AdministrationRoutes {
         router,
         access,
         "/v1/revisions",
-        request -> {
-          if (request.getBody().length > 0) {
-            var _ =
-                new JsonFields(request.parseJsonBody(), List.of()); // Refuses every field by name.
-          }
-          return new RevisionRequest(request.getCaller().toString());
-        });
+        request -> new RevisionRequest(parseEmptyRequest(request)));
+    addEndpoint(
+        router,
+        access,
+        "/v1/rebalance",
+        request -> ShardRebalance.createProposal(parseEmptyRequest(request)));
     addEndpoint(
         router,
         access,
@@ -52,6 +52,14 @@ public final class AdministrationRoutes {
           }
           return new ShardAddition(request.getCaller().toString(), shard);
         });
+  }
+
+  /** Refuses every field by name, and returns the caller. */
+  private static String parseEmptyRequest(ApiRequest request) {
+    if (request.getBody().length > 0) {
+      var _ = new JsonFields(request.parseJsonBody(), List.of());
+    }
+    return request.getCaller().toString();
   }
 
   private static void addEndpoint(

@@ -12,6 +12,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.metering.ShardMap;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -242,6 +243,11 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   @Override
   public BatteryEnrolment getEnrolment(int batteryIndex) {
     return findBattery(Integer.toString(batteryIndex)).orElseThrow();
+  }
+
+  @Override
+  public ShardMap getShardMap() {
+    return ShardMap.EMPTY;
   }
 
   @Override

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,8 @@ public final class Fleet {
 
   /** Moves and retirements that are journaled but not yet in effect, in journal order. */
   private final ArrayDeque<PlannedChange> plannedChanges = new ArrayDeque<>();
+
+  private final BitSet retiredIndexes = new BitSet();
 
   /** Whether a {@link FleetChangeBatching} has been applied. */
   private boolean isBatching;
@@ -91,7 +94,7 @@ public final class Fleet {
             battery -> {
               updateRegion(battery, 0);
               countTransfer(battery, 1);
-              recordOffset(battery, indexes.nextInt());
+              indexBattery(battery, indexes.nextInt());
             });
     isBatching = snapshot.isBatching();
     zones = new ZoneTable(snapshot.zones());
@@ -132,6 +135,31 @@ public final class Fleet {
 
   public int getBatteryCount() {
     return batteries.getBatteryCount();
+  }
+
+  /** Returns the number of batteries that are not retired. */
+  public int countActiveBatteries() {
+    return getBatteryCount() - retiredIndexes.cardinality();
+  }
+
+  /**
+   * Divides the battery indexes into ranges with equally many batteries that are not retired, and
+   * returns their exclusive ends.
+   */
+  public int[] divideActiveBatteries(int rangeCount) {
+    long activeCount = countActiveBatteries();
+    int[] endIndexes = new int[rangeCount];
+    int retiredCount = 0;
+    int retiredIndex = retiredIndexes.nextSetBit(0);
+    for (int range = 0; range < rangeCount; range++) {
+      int activeEnd = (int) (activeCount * (range + 1) / rangeCount);
+      while (retiredIndex >= 0 && retiredIndex <= activeEnd + retiredCount) {
+        retiredCount++;
+        retiredIndex = retiredIndexes.nextSetBit(retiredIndex + 1);
+      }
+      endIndexes[range] = activeEnd + retiredCount;
+    }
+    return endIndexes;
   }
 
   public long computeSnapshotBytes() {
@@ -389,12 +417,15 @@ public final class Fleet {
 
   private void setBattery(int batteryIndex, Battery battery) {
     countTransfer(getBattery(batteryIndex), -1);
-    recordOffset(battery, batteryIndex);
+    indexBattery(battery, batteryIndex);
     batteries.setBattery(batteryIndex, battery);
     countTransfer(battery, 1);
   }
 
-  private void recordOffset(Battery battery, int batteryIndex) {
+  private void indexBattery(Battery battery, int batteryIndex) {
+    if (battery.retired()) {
+      retiredIndexes.set(batteryIndex);
+    }
     IntArrayList indexes = batteryIndexesByRegion.get(battery.regionIndex());
     while (indexes.size() <= battery.regionOffset()) {
       indexes.add(0);
@@ -418,7 +449,7 @@ public final class Fleet {
   }
 
   private void addBattery(Battery battery) {
-    recordOffset(battery, batteries.getBatteryCount());
+    indexBattery(battery, batteries.getBatteryCount());
     batteries.addBattery(battery);
     updateRegion(battery, 0);
   }

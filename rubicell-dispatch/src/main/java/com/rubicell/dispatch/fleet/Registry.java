@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.fleet;
 
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
@@ -13,8 +14,10 @@ import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +39,7 @@ public final class Registry {
   private final Map<Integer, ArchiveProgress> progressBySettler = new TreeMap<>();
   private final List<String> revocationKeys;
   private final LinkedHashMap<String, Fact> factBySubject = new LinkedHashMap<>();
+  private ShardMap shardMap;
   private int epoch;
 
   /** The latest entry about a subject, such as the ruleset from one period. */
@@ -47,13 +51,15 @@ public final class Registry {
       List<ArchiveProgress> archiveProgress,
       List<RulesetEntry> rulesets,
       List<String> revocationKeys,
-      List<Fact> facts) {
+      List<Fact> facts,
+      @Since(6) ShardMap shardMap) {
     public static final Snapshot EMPTY =
-        new Snapshot(1, new int[0], List.of(), List.of(), List.of(), List.of());
+        new Snapshot(1, new int[0], List.of(), List.of(), List.of(), List.of(), ShardMap.EMPTY);
   }
 
   public Registry(Snapshot snapshot) {
     epoch = snapshot.epoch();
+    shardMap = snapshot.shardMap();
     shardSizes = new IntArrayList(snapshot.shardSizes());
     snapshot
         .archiveProgress()
@@ -70,7 +76,8 @@ public final class Registry {
         List.copyOf(progressBySettler.values()),
         List.copyOf(rulesets),
         List.copyOf(revocationKeys),
-        List.copyOf(factBySubject.values()));
+        List.copyOf(factBySubject.values()),
+        shardMap);
   }
 
   /** Returns the subject of an entry whose repetition would add nothing. */
@@ -129,6 +136,19 @@ public final class Registry {
     }
   }
 
+  /** {@code rebalance} starts at {@code firstSecond}, and divides {@code batteryCount} equally. */
+  public void applyRebalance(ShardRebalance rebalance, long firstSecond, int batteryCount) {
+    int[] endIndexes = rebalance.endIndexByShard();
+    shardMap = shardMap.withAssignment(new ShardMap.Assignment(firstSecond, endIndexes));
+    for (int shard = 0; shard < endIndexes.length; shard++) {
+      shardSizes.set(shard, batteryCount / endIndexes.length);
+    }
+  }
+
+  public ShardMap getShardMap() {
+    return shardMap;
+  }
+
   /** Returns the fact of the last {@link KeyAnnouncement} of {@code signerName}. */
   public Optional<Fact> findLastAnnouncement(String signerName) {
     String prefix = DispatchEntryType.KEY_ANNOUNCEMENT.getNumber() + "/" + signerName + "/";
@@ -155,7 +175,7 @@ public final class Registry {
     return shardSizes.size();
   }
 
-  /** Returns the number of batteries ever enrolled in each shard. */
+  /** Returns the batteries that each shard got from the last rebalance and later enrolments. */
   int[] copyShardSizes() {
     return shardSizes.toIntArray();
   }

@@ -557,7 +557,7 @@ public final class QueryProcessor {
     return new BatteryStatus(
         battery.batteryId(),
         region.getRegionId(),
-        battery.shard(),
+        state.getShardMap().findShard(batteryIndex, battery.shard(), log.getTimeMillis() / 1000),
         battery.rating(),
         battery.enrolledFromSecond(),
         region.getCategory(battery.regionOffset()),

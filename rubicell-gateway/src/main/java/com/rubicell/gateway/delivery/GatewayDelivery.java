@@ -8,6 +8,7 @@ import com.rubicell.dispatch.delivery.message.InstructionAnnouncement;
 import com.rubicell.dispatch.delivery.message.RegionFeed;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EnrolmentView;
+import com.rubicell.metering.ShardMap;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.protocol.ClusterSettings;
@@ -61,6 +62,7 @@ public final class GatewayDelivery implements EnrolmentView {
   private long updateSequence;
   private boolean hasGap;
   private long handoverEndMillis;
+  private ShardMap shardMap = ShardMap.EMPTY;
 
   /** {@code gatewaySource} lists the cluster's gateways. */
   public GatewayDelivery(
@@ -138,6 +140,11 @@ public final class GatewayDelivery implements EnrolmentView {
   @Override
   public boolean isJournalTimeAdvancing() {
     return clock.isJournalTimeAdvancing();
+  }
+
+  @Override
+  public ShardMap getShardMap() {
+    return shardMap;
   }
 
   /** Records that another device appears to have the identity of a battery, if it has a session. */
@@ -366,6 +373,10 @@ public final class GatewayDelivery implements EnrolmentView {
 
   private void applyEnrolmentChanges(GatewayUpdate.EnrolmentChanges changes) {
     if (changes.lastChangeIndex() <= appliedIndex) {
+      return;
+    }
+    shardMap = changes.shardMap();
+    if (changes.batteryIndexes().filter(indexes -> indexes.length == 0).isPresent()) {
       return;
     }
     lookupClient.setFleetChangeIndex(changes.lastChangeIndex());

@@ -77,7 +77,8 @@ public sealed interface DispatchEntry
         RestrictionGuarantee,
         HouseholdChange,
         BookingRiskEntry,
-        DeclarationChange {
+        DeclarationChange,
+        ShardRebalance {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

@@ -77,6 +77,7 @@ public enum DispatchEntryType {
   MARKET_IMPORT_RECORD(85, MarketImportRecord.class),
   BOOKING_RISK(86, BookingRiskEntry.class),
   DECLARATION_CHANGE(103, DeclarationChange.class),
+  SHARD_REBALANCE(93, ShardRebalance.class),
   CARRIED_PRICES(53, CarriedPrices.class),
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
 

@@ -11,6 +11,8 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.node.cluster.ArchiveSetup;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.ClusterSettings;
@@ -29,6 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -199,6 +202,7 @@ public final class ClusterRestorer {
             .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
+    repeatLostRebalance(state, rebuilder, idleMillis);
     sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
     rebuilder.finishReplicas(idleMillis);
 
@@ -275,6 +279,36 @@ public final class ClusterRestorer {
   private void recordUsedEpoch(int usedEpoch, String source) {
     requireNewEpoch(settings.epoch(), usedEpoch, source);
     previousEpoch = Math.max(previousEpoch, usedEpoch);
+  }
+
+  /**
+   * Readings outside the shard of their enrolment prove a rebalance. If its entry or their shard's
+   * addition is lost, no seal could include them, so both are journaled again.
+   */
+  private void repeatLostRebalance(
+      DispatchReplica state, JournalRebuilder rebuilder, long timeMillis) throws IOException {
+    int lastShard =
+        IntStream.range(0, shardTails.size())
+            .filter(
+                shard ->
+                    shardTails
+                        .get(shard)
+                        .streamBatteryIndexes(state.getBatteryCount())
+                        .anyMatch(battery -> state.getEnrolledShard(battery) != shard))
+            .max()
+            .orElse(-1);
+    if (lastShard < 0
+        || (lastShard < state.getShardCount()
+            && !state.getRegistry().getShardMap().assignments().isEmpty())) {
+      return;
+    }
+    for (int shard = state.getShardCount(); shard <= lastShard; shard++) {
+      var addition = new ShardAddition(CALLER, shard);
+      rebuilder.appendEntry(addition.getType(), timeMillis, addition.encode());
+    }
+    ShardRebalance rebalance =
+        state.planRebalance(CALLER, timeMillis / 1000 / settings.periodSeconds() + 1);
+    rebuilder.appendEntry(rebalance.getType(), timeMillis, rebalance.encode());
   }
 
   private RestoreReport.Journal rebuildShard(

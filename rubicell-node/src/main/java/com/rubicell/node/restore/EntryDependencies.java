@@ -30,6 +30,7 @@ import com.rubicell.model.dispatch.RestrictionGuarantee;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.model.dispatch.ZoneShares;
@@ -96,6 +97,9 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           restatement.firstBatteryIndex() + restatement.maxChargeWatts().length
               <= state.getBatteryCount();
       case ShardAddition addition -> addition.shard() == state.getShardCount();
+      case ShardRebalance rebalance ->
+          rebalance.endIndexByShard().length <= state.getShardCount()
+              && rebalance.getBatteryCount() <= state.getBatteryCount();
       case Baseline baseline ->
           hasRegions(baseline.segments().stream().mapToInt(Baseline.Segment::regionIndex), 0);
       case DerivedBaseline derived ->

@@ -6,10 +6,12 @@ import com.rubicell.metering.EarlyReadingChange;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * What the unsealed readings of a shard refer to in the dispatch journal, which may have lost more
@@ -22,6 +24,7 @@ final class ShardTail {
   /** Each entry that names a higher battery index than all before it. */
   private final NavigableMap<Integer, Long> entryIndexByMaxBattery = new TreeMap<>();
 
+  private final BitSet batteryIndexes = new BitSet();
   private long maxInstructionIndex;
   private long discardedReadingCount;
 
@@ -33,6 +36,7 @@ final class ShardTail {
     if (entry.header().type() == EarlyReadingChange.ENTRY_TYPE) {
       for (EarlyReading reading : EarlyReadingChange.decode(entry.payload()).added()) {
         recordBatteryIndex(entry, reading.batteryIndex());
+        batteryIndexes.set(reading.batteryIndex());
         maxInstructionIndex = Math.max(maxInstructionIndex, reading.instructionIndex());
       }
     }
@@ -43,9 +47,17 @@ final class ShardTail {
     int maxBatteryIndex =
         Arrays.stream(batch.getBatteryIndexes(), 0, batch.getReadingCount()).max().orElse(-1);
     recordBatteryIndex(entry, maxBatteryIndex);
+    for (int row = 0; row < batch.getReadingCount(); row++) {
+      batteryIndexes.set(batch.getBatteryIndexes()[row]);
+    }
     for (int group = 0; group < batch.getGroupCount(); group++) {
       maxInstructionIndex = Math.max(maxInstructionIndex, batch.getInstructionIndex(group));
     }
+  }
+
+  /** Returns those of the first {@code batteryCount} batteries that have a reading. */
+  IntStream streamBatteryIndexes(int batteryCount) {
+    return batteryIndexes.get(0, batteryCount).stream();
   }
 
   long getMaxInstructionIndex() {

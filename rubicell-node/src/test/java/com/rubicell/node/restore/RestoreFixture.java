@@ -75,7 +75,7 @@ abstract class RestoreFixture {
     cluster =
         ClusterInitializer.createCluster(
             directory.resolve("cluster"),
-            new ClusterConfiguration(LocalTopology.createDocument(1, 1, 1)));
+            new ClusterConfiguration(LocalTopology.createDocument(countListedShards(), 1, 1)));
     settings = cluster.configuration().getSettings();
     for (NodeId node : cluster.getTopology().getNodes()) {
       Directories.deleteRecursively(cluster.getDataDirectory(node));
@@ -87,6 +87,11 @@ abstract class RestoreFixture {
         new Genesis(
             settings.clusterId(), settings.periodSeconds(), settings.settlementStartSecond(), 1));
     enrolBattery(0, List.of("north"));
+  }
+
+  /** Returns the shards in {@code [hosts]}. The genesis entry has one. */
+  int countListedShards() {
+    return 1;
   }
 
   ClusterRestorer createRestorer(boolean acceptsGaps) throws IOException {

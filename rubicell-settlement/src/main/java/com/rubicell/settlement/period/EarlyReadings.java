@@ -19,7 +19,7 @@ final class EarlyReadings {
    * @param entryIndex orders a shard's batches. Those with equal values keep their order.
    * @param countedOffsets the {@link BitSet} of the readings that count
    */
-  record Batch(long entryIndex, byte[] payload, byte[] countedOffsets) {}
+  record Batch(int shard, long entryIndex, byte[] payload, byte[] countedOffsets) {}
 
   /** Receives one reading. */
   @FunctionalInterface
@@ -33,8 +33,8 @@ final class EarlyReadings {
     this.periodSeconds = periodSeconds;
   }
 
-  void addBatch(long entryIndex, byte[] payload) {
-    batches.add(new Batch(entryIndex, payload, new byte[0]));
+  void addBatch(int shard, long entryIndex, byte[] payload) {
+    batches.add(new Batch(shard, entryIndex, payload, new byte[0]));
   }
 
   /** Neither instance's readings may be counted. */
@@ -46,10 +46,13 @@ final class EarlyReadings {
     return areCounted;
   }
 
-  /** Returns the batches without their indexes, so that they precede every batch that is added. */
+  /**
+   * Returns the batches without their indexes, so that they precede every batch that their shard
+   * adds.
+   */
   List<Batch> captureSnapshot() {
     return batches.stream()
-        .map(batch -> new Batch(0, batch.payload(), batch.countedOffsets()))
+        .map(batch -> new Batch(batch.shard(), 0, batch.payload(), batch.countedOffsets()))
         .toList();
   }
 
@@ -59,9 +62,9 @@ final class EarlyReadings {
     areCounted = true;
   }
 
-  /** Visits every reading in journal order, and then sets the result of {@link #areCounted}. */
+  /** Visits every reading by shard and entry, and then sets the result of {@link #areCounted}. */
   void visitReadings(Visitor visitor, boolean leavesCounted) {
-    batches.sort(Comparator.comparingLong(Batch::entryIndex));
+    batches.sort(Comparator.comparingInt(Batch::shard).thenComparingLong(Batch::entryIndex));
     var readings = new ReadingBatch();
     batches.replaceAll(batch -> visitBatch(batch, readings, visitor));
     areCounted = leavesCounted;
@@ -82,6 +85,6 @@ final class EarlyReadings {
                 counted.get(i)));
       }
     }
-    return new Batch(batch.entryIndex(), batch.payload(), counted.toByteArray());
+    return new Batch(batch.shard(), batch.entryIndex(), batch.payload(), counted.toByteArray());
   }
 }

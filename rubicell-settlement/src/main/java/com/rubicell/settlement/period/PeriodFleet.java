@@ -11,6 +11,8 @@ import java.util.List;
  * @param partitionKeys the region and the shard, as {@link #encodePartitionKey} packs them
  * @param expectedReadingCounts the seconds of the period in which each battery was enrolled
  * @param indexesSortedById the battery indexes in ascending order of id
+ * @param isRebalanced whether any shard may hold any battery's readings. The shard of each
+ *     partition key is then 0.
  */
 public record PeriodFleet(
     List<String> regionIds,
@@ -20,7 +22,8 @@ public record PeriodFleet(
     int[] shards,
     int[] partitionKeys,
     int[] expectedReadingCounts,
-    int[] indexesSortedById) {
+    int[] indexesSortedById,
+    boolean isRebalanced) {
 
   static final int SHARD_BITS = 10;
 
@@ -33,6 +36,10 @@ public record PeriodFleet(
 
   public int getBatteryCount() {
     return regionIndexes.length;
+  }
+
+  public boolean mayHoldReadings(int shard, int batteryIndex) {
+    return batteryIndex < getBatteryCount() && (isRebalanced || shards[batteryIndex] == shard);
   }
 
   /** Returns -1 for an unknown id. */

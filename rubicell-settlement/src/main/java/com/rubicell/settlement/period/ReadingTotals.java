@@ -172,7 +172,8 @@ public final class ReadingTotals {
    * Adds the readings of one entry of {@code shard}'s journal, and may correct them in {@code
    * batch}.
    *
-   * @param entryIndex orders early batches, and may be 0 for all that earlier revisions had
+   * @param entryIndex orders the shard's early batches, and may be 0 for all that earlier revisions
+   *     had
    * @throws FormatException if a battery is not enrolled in that shard
    */
   public void addBatch(int shard, long entryIndex, ReadingBatch batch) {
@@ -181,7 +182,7 @@ public final class ReadingTotals {
       for (int offset = 0; offset < batch.getReadingCount(); offset++) {
         checkEnrolment(shard, batch.getBatteryIndexes()[offset], offset);
       }
-      earlyReadings.addBatch(entryIndex, batch.getEarlyPayload());
+      earlyReadings.addBatch(shard, entryIndex, batch.getEarlyPayload());
       return;
     }
     corrections.correctBatch(batch);
@@ -288,7 +289,12 @@ public final class ReadingTotals {
     int[] seconds = batch.getSecondOffsets();
     int[] energies = batch.getEnergyJoules();
     if (!ColumnLoops.gatherRegions(
-            batteries, start, end, fleet.partitionKeys(), shard, blockRegions)
+            batteries,
+            start,
+            end,
+            fleet.partitionKeys(),
+            fleet.isRebalanced() ? 0 : shard,
+            blockRegions)
         || !eligibility.areAlwaysEligible(batteries, energies, start, end)) {
       addEachReading(shard, batch, instructionIndex, start, end);
       return;
@@ -500,7 +506,7 @@ public final class ReadingTotals {
   }
 
   private void checkEnrolment(int shard, int batteryIndex, int offset) {
-    if (batteryIndex >= fleet.getBatteryCount() || fleet.shards()[batteryIndex] != shard) {
+    if (!fleet.mayHoldReadings(shard, batteryIndex)) {
       throw new FormatException(
           "reading "
               + offset

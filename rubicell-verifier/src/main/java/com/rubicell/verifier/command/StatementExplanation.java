@@ -399,7 +399,7 @@ final class StatementExplanation {
     var earlyReadings = new ArrayList<Reading>();
     replay.selectReadings(
         bundle,
-        shard -> selectedBattery == ANY || fleet.shards()[selectedBattery] == shard,
+        shard -> selectedBattery == ANY || fleet.mayHoldReadings(shard, selectedBattery),
         this::selectCandidates,
         reading -> {
           if (reading.yields()) {
@@ -408,6 +408,7 @@ final class StatementExplanation {
             counter.accept(reading);
           }
         });
+    earlyReadings.sort(Comparator.comparingInt(reading -> reading.entry().journalId()));
     earlyReadings.forEach(counter);
   }
 

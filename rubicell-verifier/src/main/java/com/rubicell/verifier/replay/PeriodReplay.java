@@ -191,6 +191,12 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
         summer.addReadings(skipEntries(chunks, summedIndexByJournal), totals);
         corrected.ifPresent(sums -> summer.addReadings(chunks, sums));
       }
+      if (validPartial.isPresent()
+          && inputs.fleet().isRebalanced()
+          && totals.getDuplicateCount() > 0) {
+        // Partial totals take the shards in turns, so they may have counted another shard's copy.
+        return replayRevision(yieldingSeal, inputSeals, registry, previous, Optional.empty());
+      }
       int batteryCount = inputs.fleet().getBatteryCount();
       BatteryTotals batteryTotals = corrected.orElse(totals).finishRevision(batteryCount);
       Supplier<BatteryTotalsCsv> csv =

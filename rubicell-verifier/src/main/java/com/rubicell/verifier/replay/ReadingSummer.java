@@ -73,8 +73,7 @@ record ReadingSummer(
 
   /**
    * Sums the chunks in parallel. Only a duplicate or an invalid entry makes their order matter, and
-   * a metering leader journals neither. If there is one, this returns false and leaves {@code
-   * totals} unchanged.
+   * both are rare. If there is one, this returns false and leaves {@code totals} unchanged.
    */
   private boolean addInAnyOrder(List<PayloadChunk> chunks, ReadingTotals totals, int workerCount) {
     var ranges = new WorkStealingRanges(chunks.size(), workerCount);

@@ -101,6 +101,12 @@ public final class DeliveryCoordinator {
     }
   }
 
+  /** Sends gateways the host's shard map, as a fleet change of no battery. */
+  public void invalidateShardMap() {
+    feedState.recordFleetChange(new int[0], /* isDeparture= */ false);
+    scheduleUpdates();
+  }
+
   /** Runs {@code fleetChange}, which returns the batteries that it moved or retired. */
   public void applyDepartures(Supplier<int[]> fleetChange) {
     List<BitSet> formerVacatedOffsets =

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.BitSet;
 import java.util.Optional;
@@ -15,6 +16,8 @@ public interface DeliveryHost {
   Optional<BatteryEnrolment> findBattery(String batteryId);
 
   BatteryEnrolment getEnrolment(int batteryIndex);
+
+  ShardMap getShardMap();
 
   int getRegionCount();
 

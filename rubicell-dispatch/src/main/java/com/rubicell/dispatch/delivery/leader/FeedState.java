@@ -142,7 +142,8 @@ public final class FeedState {
                 ? List.of()
                 : enrolmentsByChangeCount.computeIfAbsent(
                     fleetChanges.stream().filter(change -> change.index() > index).count(),
-                    _ -> listEnrolments(index, host))));
+                    _ -> listEnrolments(index, host)),
+            host.getShardMap()));
   }
 
   private List<BatteryEnrolment> listEnrolments(long afterIndex, DeliveryHost host) {

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.message;
 
+import com.rubicell.metering.ShardMap;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
@@ -45,12 +46,14 @@ public record GatewayUpdate(
    * @param departedIndexes those known to have left their region or their hub
    * @param enrolments the enrolments at the update's index of the changed batteries whose sessions
    *     may continue
+   * @param shardMap the map at the update's index. A rebalance is a change of no battery.
    */
   public record EnrolmentChanges(
       long lastChangeIndex,
       Optional<int[]> batteryIndexes,
       int[] departedIndexes,
-      @Since(3) List<BatteryEnrolment> enrolments) {}
+      @Since(3) List<BatteryEnrolment> enrolments,
+      @Since(6) ShardMap shardMap) {}
 
   /**
    * Acknowledges a {@link GatewayReport}.

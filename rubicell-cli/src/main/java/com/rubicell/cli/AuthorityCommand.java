@@ -104,7 +104,13 @@ public final class AuthorityCommand {
   private static ClusterDirectory openCluster(ClusterOption cluster, RotationStep step)
       throws IOException {
     ClusterDirectory directory = openTlsCluster(cluster);
-    RotationStep lastStep = new AuthorityRotation(directory).readLastStep();
+    var rotation = new AuthorityRotation(directory);
+    RotationStep lastStep = rotation.readLastStep();
+    if (step == RotationStep.RETIRE && !rotation.isInProgress()) {
+      throw new IllegalArgumentException(
+          "no rotation is in progress, so no authority was retired; the first step is "
+              + formatStep(RotationStep.ADD));
+    }
     if (step != lastStep && step != lastStep.getNextStep()) {
       throw new IllegalArgumentException(
           "the next step is " + formatStep(lastStep.getNextStep()) + ", not " + formatStep(step));

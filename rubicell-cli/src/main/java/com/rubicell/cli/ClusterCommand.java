@@ -42,6 +42,8 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Up.class,
       ClusterStatusCommand.class,
       ClusterResumeCommand.class,
+      ClusterVoterCommand.Add.class,
+      ClusterVoterCommand.Remove.class,
       ClusterCommand.Down.class
     })
 public final class ClusterCommand {
@@ -64,6 +66,7 @@ public final class ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
       ClusterDirectory directory = cluster.open();
       ConfigurationChecks.checkUpdate(directory);
+      JournalChanges.requireVotersKept(directory);
       var changes = JournalChanges.computeChanges(directory, () -> fetchShardCount(directory));
       printWarnings(directory);
       changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));

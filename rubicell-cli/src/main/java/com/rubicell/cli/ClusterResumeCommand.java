@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -49,20 +48,29 @@ final class ClusterResumeCommand implements Callable<Integer> {
       description = "How long to wait for the journal entries (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds = 60;
 
-  @Override
-  public Integer call() throws IOException, InterruptedException {
+  static void checkReason(String reason) {
     if (reason.isBlank() || reason.length() > MAX_REASON_LENGTH) {
       throw new IllegalArgumentException(
           "--reason must have 1 to " + MAX_REASON_LENGTH + " characters, but was '" + reason + "'");
     }
+  }
+
+  static NodeId parseReplica(String name) {
+    NodeId node = NodeId.parse(name);
+    if (!node.role().isReplica()) {
+      throw new IllegalArgumentException(
+          "NODE must be a dispatch or metering node, but was " + node);
+    }
+    return node;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkReason(reason);
     ClusterDirectory directory = cluster.open();
     Map<NodeId, String> pendingUrls = new TreeMap<>();
     for (String nodeName : nodeNames) {
-      NodeId node = NodeId.parse(nodeName);
-      if (node.role() != NodeRole.DISPATCH && node.role() != NodeRole.METERING) {
-        throw new IllegalArgumentException(
-            "NODE must be a dispatch or metering node, but was " + node);
-      }
+      NodeId node = parseReplica(nodeName);
       pendingUrls.put(
           node,
           directory.getAdminEndpoint(node)

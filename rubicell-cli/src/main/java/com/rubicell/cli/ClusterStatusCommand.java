@@ -134,6 +134,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
           status.findStopRisk(node).map(risk -> "no: " + risk).orElse("yes"));
     }
     printVersions(topology, status);
+    printMembership(topology, status);
     for (NodeId node : topology.getNodes()) {
       String name = node + " on " + topology.getHost(node);
       if (status.isSlow(node)) {
@@ -167,6 +168,31 @@ final class ClusterStatusCommand implements Callable<Integer> {
               field ->
                   System.out.println(
                       node + " " + field.getKey() + ": " + field.getValue().asText()));
+    }
+  }
+
+  private static void printMembership(Topology topology, ClusterStatus status) {
+    List<NodeId> replicas =
+        topology.getNodes().stream().filter(node -> node.role().isReplica()).toList();
+    replicas.stream()
+        .filter(node -> !status.listVoters(node).contains(node))
+        .forEach(
+            node ->
+                System.out.println(
+                    node
+                        + " does not vote; run 'rubicell cluster add-voter', or delete it from [hosts]"));
+    replicas.stream()
+        .flatMap(node -> status.listVoters(node).stream())
+        .filter(voter -> !topology.contains(voter))
+        .distinct()
+        .forEach(
+            voter ->
+                System.out.println(
+                    voter
+                        + " votes, but [hosts] does not list it; run 'rubicell cluster remove-voter'"));
+    List<NodeId> outdatedNodes = status.listNodesWithOtherHosts(topology);
+    if (!outdatedNodes.isEmpty()) {
+      System.out.println(outdatedNodes + " have other replicas in [hosts] than this cluster.toml");
     }
   }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.consensus.DiskAssertion;
+import com.rubicell.consensus.VoterChange;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -75,7 +76,9 @@ final class EntryFormatter {
     if (header.period() != EntryHeader.NO_PERIOD) {
       json.put("period", header.period());
     }
-    if (header.type() == DiskAssertion.ENTRY_TYPE) {
+    if (header.type() == VoterChange.ENTRY_TYPE) {
+      json.set("payload", MAPPER.valueToTree(VoterChange.decodePayload(entry.payload())));
+    } else if (header.type() == DiskAssertion.ENTRY_TYPE) {
       json.set("payload", MAPPER.valueToTree(DiskAssertion.decodePayload(entry.payload())));
     } else if (header.journalId() == JournalIds.DISPATCH) {
       DispatchEntry.decode(entry)
@@ -101,6 +104,7 @@ final class EntryFormatter {
     return switch (header.type()) {
       case 0 -> "term_start";
       case DiskAssertion.ENTRY_TYPE -> "disk_assertion";
+      case VoterChange.ENTRY_TYPE -> "voter_change";
       case EarlyReadingChange.ENTRY_TYPE -> "early_reading_change";
       case ReadingBatch.ENTRY_TYPE -> "reading_batch";
       default ->

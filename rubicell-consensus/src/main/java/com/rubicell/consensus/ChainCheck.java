@@ -90,14 +90,14 @@ final class ChainCheck {
     origin = logOrigin;
     verificationListener = listener;
     state.isChainVerified = false;
-    if (state.log.getLastIndex() == 0 || state.replicas.size() == 1) {
+    if (state.log.getLastIndex() == 0 || state.getPeers().isEmpty()) {
       finish();
     }
     sendProbes();
   }
 
   /**
-   * Counts the running peers with entries while the check waits, as it does if they all lag. The
+   * Counts the running voters with entries while the check waits, as it does if they all lag. The
    * result is 0 if any peer's log contradicts this one.
    */
   long countUndecidedPeers() {
@@ -105,7 +105,9 @@ final class ChainCheck {
       return 0;
     }
     long minReceiveNanos = state.getRunningNanos() - MAX_SAMPLE_AGE_NANOS;
-    return comparisons.values().stream()
+    return comparisons.entrySet().stream()
+        .filter(entry -> state.getMembership().hasVoter(entry.getKey().index()))
+        .map(Map.Entry::getValue)
         .filter(peer -> !peer.sample().isEmpty() && peer.receiveNanos() >= minReceiveNanos)
         .count();
   }
@@ -123,9 +125,7 @@ final class ChainCheck {
       var probe =
           new ChainProbe(
               state.log.getFirstIndex(), state.log.getCommitIndex(), state.log.getLastIndex());
-      state.replicas.stream()
-          .filter(peer -> !peer.equals(state.environment.getNodeId()))
-          .forEach(peer -> state.environment.send(peer, probe));
+      state.getPeers().forEach(peer -> state.environment.send(peer, probe));
       state.environment.schedule(PROBE_INTERVAL_NANOS, this::sendProbes);
     }
   }
@@ -227,7 +227,7 @@ final class ChainCheck {
             .toList();
     if (comparison.result().isMatch() && comparison.hasVerifiedEntries()) {
       finish();
-    } else if (state.replicas.size() - differingPeers.size() < state.getMajority()) {
+    } else if (!state.hasQuorum(each -> !differingPeers.contains(state.replicas.get(each)))) {
       throw new IllegalStateException(
           "the log of "
               + state.environment.getNodeId()
@@ -241,9 +241,15 @@ final class ChainCheck {
 
   /** Lagging peers count once another peer shares an entry with this log. */
   private boolean hasMajority() {
-    long sharedCount = countResults(Result.SHARED_ENTRY);
-    long laggingCount = sharedCount > 0 ? countResults(Result.LAGGING) : 0;
-    return 1 + sharedCount + laggingCount + countResults(Result.COMPATIBLE) >= state.getMajority();
+    boolean countsLagging = countResults(Result.SHARED_ENTRY) > 0;
+    return state.hasQuorum(
+        replica -> {
+          Comparison peer = comparisons.get(state.replicas.get(replica));
+          return replica == state.self
+              || (peer != null
+                  && (peer.result().isMatch()
+                      || (countsLagging && peer.result() == Result.LAGGING)));
+        });
   }
 
   private long countResults(Result result) {
@@ -253,7 +259,7 @@ final class ChainCheck {
   }
 
   private boolean mayBeContradicted() {
-    return (comparisons.size() < state.replicas.size() - 1 && probeCount < OBJECTION_PROBE_COUNT)
+    return (comparisons.size() < state.getPeers().size() && probeCount < OBJECTION_PROBE_COUNT)
         || comparisons.values().stream()
             .anyMatch(
                 comparison ->

@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
@@ -44,7 +45,12 @@ public final class ClientMessages {
    * @param probeNanos that of the {@link LeaderWatch} that this answers
    */
   @MessageId(151)
-  public record LeaderNotice(int journalId, long term, boolean leading, Optional<Long> probeNanos)
+  public record LeaderNotice(
+      int journalId,
+      long term,
+      boolean leading,
+      Optional<Long> probeNanos,
+      @Since(6) Membership membership)
       implements Message {}
 
   /**

@@ -186,13 +186,17 @@ final class Consensus {
   }
 
   Admission getAdmission() {
-    if (leadership == null || !established || retiring) {
+    if (leadership == null || !established || isLeaving()) {
       return Admission.NOT_LEADER;
     }
     if (exceedsPendingLimit(getCompletedIndex())) {
       return Admission.OVERLOADED;
     }
     return leadership.hasDiskSpace() ? Admission.OPEN : Admission.DISK_FULL;
+  }
+
+  private boolean isLeaving() {
+    return retiring || !state.getMembership().hasVoter(state.self);
   }
 
   private boolean exceedsPendingLimit(long completedIndex) {
@@ -227,7 +231,8 @@ final class Consensus {
         log.isDiskLow(),
         log.isDiskExhausted(),
         log.getVoterState().blank(),
-        peerLinks.getHealth());
+        peerLinks.getHealth(),
+        state.listReplicas(state.getMembership().getAllVoters()));
   }
 
   ResumeResult resumeFromDisk(String caller, String reason, ChainCheck chainCheck) {
@@ -264,7 +269,7 @@ final class Consensus {
           if (!state.isChainVerified
               || peer < 0
               || peer == state.self
-              || sender.incarnations().length != state.replicas.size()) {
+              || sender.incarnations().length > state.replicas.size()) {
             return;
           }
           recordActivity();
@@ -273,7 +278,7 @@ final class Consensus {
             clock.recordSample(peer, sender.wallClockMillis(), sender.isClockConfirmed());
           }
           // Only round one of a recovery may come from a superseded incarnation.
-          if (sender.incarnations()[peer] == state.getIncarnation(peer)
+          if (sender.getIncarnation(peer) == state.getIncarnation(peer)
               || message instanceof RecoveryRequest) {
             handler.handleMessage(peer, message);
           }
@@ -285,11 +290,15 @@ final class Consensus {
       state.saveTerm(sender.term(), VoterState.NO_VOTE);
       stepDown();
     }
-    for (int replica = 0; replica < state.replicas.size(); replica++) {
+    for (int replica = 0; replica < sender.incarnations().length; replica++) {
       if (sender.incarnations()[replica] > state.getIncarnation(replica)) {
         state.saveIncarnation(replica, sender.incarnations()[replica]);
         handleNewIncarnation(replica);
       }
+    }
+    // A synced membership thus implies the crash vector of the leader that wrote it.
+    if (sender.getMembership().isNewerThan(state.getMembership())) {
+      state.saveMembership(sender.getMembership());
     }
   }
 
@@ -451,6 +460,7 @@ final class Consensus {
       recovery.handleTick();
       election.handleTick();
     } else if (leadership.hasResponsiveMajority() && !state.log.isDiskExhausted()) {
+      leadership.getMembershipChange().advance();
       leadership.startRound();
       recordLeaderCommitIndex(state.log.getCommitIndex());
       checkLeadershipEstablished();
@@ -475,6 +485,7 @@ final class Consensus {
   }
 
   private void runMaintenance() {
+    state.updateMembers();
     state.log.runMaintenance();
     if (state.log.isDiskLow()
         && Math.min(archivedIndex, applier.getAppliedIndex()) > applier.getSnapshotIndex()
@@ -495,7 +506,7 @@ final class Consensus {
    */
   private void transferLeadershipIfNeeded() {
     if (leadership == null
-        || !(retiring
+        || !(isLeaving()
             || state.log.isDiskLow()
             || (leadership.isStartOverdue() && (established ? isLagging() : applier.hasBacklog()))
             || exceedsPendingLimit(state.log.getDurableIndex()))) {
@@ -507,8 +518,8 @@ final class Consensus {
     if (successor != ReplicaState.NO_REPLICA) {
       transferLeadership(
           successor,
-          retiring
-              ? "this replica is stopping"
+          isLeaving()
+              ? "this replica is stopping, or no longer votes"
               : "its own disk is full or behind, or it has not applied its log");
     }
   }
@@ -689,7 +700,8 @@ final class Consensus {
             state.log.isDiskCritical(),
             entryDelay.getDelayMillis(state.getRunningNanos()),
             retiring || !state.isPreparedToLead || applier.hasBacklog() || isLagging(),
-            state.log.isDiskExhausted()));
+            state.log.isDiskExhausted(),
+            state.isMembershipDurable()));
   }
 
   private void handleCommit() {

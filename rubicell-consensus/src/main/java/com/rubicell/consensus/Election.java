@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The election timer, pre-votes and votes of one replica.
  *
- * <p>Timeouts are staggered by rank instead of randomized: the replica after the last leader in
+ * <p>Timeouts are staggered by rank instead of randomized: the voter after the last leader in
  * cyclic order times out first, and each next one a quarter of the timeout later. A split vote is
  * therefore rare, and the first attempt starts at the earliest time.
  */
@@ -76,9 +76,13 @@ final class Election {
     phase = Phase.IDLE;
     deadlineExtended = false;
     long baseNanos = state.options.electionTimeoutNanos();
-    int rank = Math.floorMod(state.self - lastLeader - 1, state.replicas.size());
+    int voters = state.getMembership().getAllVoters();
+    int rank =
+        Integer.bitCount(voters & ((1 << state.self) - 1))
+            - Integer.bitCount(voters & ((1 << (lastLeader + 1)) - 1))
+            + (lastLeader >= state.self ? Integer.bitCount(voters) : 0);
     if (applier.hasBacklog() || !state.isPreparedToLead) {
-      rank += state.replicas.size(); // As the leader it could not append until it has caught up.
+      rank += Integer.bitCount(voters); // As the leader it could not append until it has caught up.
     }
     long timeoutNanos = baseNanos + rank * baseNanos / 4;
     // Without a backoff, no election would ever finish while an fsync outlasts the timeout.
@@ -139,6 +143,7 @@ final class Election {
   private boolean canCampaign() {
     return (state.getRole() == ReplicaRole.FOLLOWER || state.getRole() == ReplicaRole.CANDIDATE)
         && !candidacyDisabled
+        && state.getMembership().hasVoter(state.self)
         && !state.log.isDiskExhausted();
   }
 
@@ -206,9 +211,9 @@ final class Election {
         || state.getLastPosition().isAfter(request.lastPosition())) {
       return;
     }
-    if (request.sender().term() < state.getTerm()) {
-      state.sendMessage(
-          peer, new ReplicaClockSample(state.createSenderState())); // Carries the term.
+    if (request.sender().term() < state.getTerm()
+        || state.getMembership().isNewerThan(request.sender().getMembership())) {
+      state.sendMessage(peer, new ReplicaClockSample(state.createSenderState())); // Carries both.
     } else if (request.preVote()) {
       handlePreVoteRequest(peer, request);
     } else {
@@ -279,7 +284,7 @@ final class Election {
       lastRoundNanos = roundNanos;
     }
     grants.add(replica);
-    if (grants.size() < state.getMajority() || !grants.contains(state.self)) {
+    if (!state.hasQuorum(grants::contains) || !grants.contains(state.self)) {
       return;
     }
     if (phase == Phase.PRE_VOTE) {

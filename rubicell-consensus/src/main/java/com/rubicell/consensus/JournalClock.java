@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Journal time: the median of the replicas' local times.
+ * Journal time: the median of the voters' local times.
  *
  * <p>A local time starts at the wall clock, runs on the monotonic clock, and slews toward the wall
  * clock. It steps only toward journal time. So a step of any number of wall clocks neither seals
@@ -71,12 +71,18 @@ final class JournalClock {
 
   private final HostClocks hosts;
   private final Environment environment;
-  private final int replicaCount;
+
   private final Map<Integer, RemoteClock> clocksByPeer = new TreeMap<>();
   private final Set<Integer> confirmedPeers = new TreeSet<>();
   private IntFunction<String> peerHostResolver = Integer::toString;
   private String ownHost = "";
   private boolean hasRecovered;
+
+  /** This replica and its voting peers. */
+  private int replicaCount;
+
+  /** The peers whose samples count, as a bitmap. */
+  private int votingPeers = -1;
 
   /** The last result of {@link #isConfirmed}. */
   private boolean wasConfirmed;
@@ -110,8 +116,16 @@ final class JournalClock {
   /** Names each node's host. A peer's number is its index in {@code replicas}. */
   void setHostResolver(Function<NodeId, String> resolver, List<NodeId> replicas) {
     hosts.setHostResolver(resolver);
-    peerHostResolver = replicas.stream().map(resolver).toList()::get;
+    peerHostResolver = peer -> resolver.apply(replicas.get(peer));
     ownHost = resolver.apply(environment.getNodeId());
+  }
+
+  /** Forgets and ignores the local times of all peers but those in the bitmap {@code peers}. */
+  void setVotingPeers(int peers) {
+    votingPeers = peers;
+    replicaCount = Integer.bitCount(peers) + 1;
+    clocksByPeer.keySet().removeIf(peer -> (peers >> peer & 1) == 0);
+    confirmedPeers.retainAll(clocksByPeer.keySet());
   }
 
   /** Returns this replica's contribution to the median. */
@@ -161,6 +175,9 @@ final class JournalClock {
 
   /** Records a peer's local time. It counts only if it is confirmed or near this replica's. */
   void recordSample(int peer, long peerTimeMillis, boolean isPeerConfirmed) {
+    if ((votingPeers >> peer & 1) == 0) {
+      return;
+    }
     long nowMillis = getMonotonicMillis();
     long offsetMillis = peerTimeMillis - nowMillis;
     if (clocksByPeer.isEmpty()) {

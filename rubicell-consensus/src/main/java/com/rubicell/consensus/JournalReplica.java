@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.journal.Entry;
@@ -36,10 +37,14 @@ public final class JournalReplica implements ReplicatedJournal {
   private final ChainCheck chainCheck;
   private @Nullable Consensus consensus;
 
-  /** Loads the replica from {@code disk}. On an empty disk it replaces a member that was lost. */
+  /**
+   * Loads the replica from {@code disk}. On an empty disk it replaces a lost replica, or joins as
+   * one that does not vote.
+   */
   public JournalReplica(
       Environment environment, ClusterSettings settings, ReplicaOptions options, Disk disk) {
-    List<NodeId> replicas = JournalIds.getReplicas(settings, options.journalId());
+    List<NodeId> replicas =
+        environment.listReplicas(JournalIds.getReplicas(settings, options.journalId()));
     if (!replicas.contains(environment.getNodeId())) {
       throw new IllegalArgumentException(
           environment.getNodeId() + " must be one of the replicas " + replicas);
@@ -51,9 +56,9 @@ public final class JournalReplica implements ReplicatedJournal {
             disk,
             options.storage(),
             describeOwner(settings, environment.getNodeId()),
-            replicas.size(),
+            Membership.createBitmap(replicas),
             () -> getConsensus().handleDurableWrites());
-    state = new ReplicaState(environment, options, log, replicas);
+    state = new ReplicaState(environment, options, log, settings);
     chainCheck = new ChainCheck(state);
   }
 
@@ -64,11 +69,21 @@ public final class JournalReplica implements ReplicatedJournal {
 
   /** Starts to prepare a member of a restored cluster. Every member must get the same history. */
   public static ReplicaSeeder createSeeder(Disk disk, ClusterSettings settings, NodeId nodeId) {
+    return createSeeder(
+        disk, settings, nodeId, JournalIds.getReplicas(settings, JournalIds.forReplica(nodeId)));
+  }
+
+  /**
+   * As {@link #createSeeder(Disk, ClusterSettings, NodeId)}. Every member must get the same {@code
+   * voters}.
+   */
+  public static ReplicaSeeder createSeeder(
+      Disk disk, ClusterSettings settings, NodeId nodeId, List<NodeId> voters) {
     int journalId = JournalIds.forReplica(nodeId);
     return new ReplicaSeeder(
         disk,
         describeOwner(settings, nodeId),
-        JournalIds.getReplicas(settings, journalId).size(),
+        Membership.createBitmap(voters),
         ReplicaOptions.createDefault(settings, journalId).storage().segmentBytes());
   }
 
@@ -99,7 +114,7 @@ public final class JournalReplica implements ReplicatedJournal {
         disk,
         () ->
             state.getRole() != ReplicaRole.RECOVERING
-                && (!isLeader() || state.replicas.size() == 1));
+                && (!isLeader() || state.getPeers().isEmpty()));
   }
 
   /**
@@ -121,6 +136,28 @@ public final class JournalReplica implements ReplicatedJournal {
    */
   public ResumeResult resumeFromDisk(String caller, String reason) {
     return getConsensus().resumeFromDisk(caller, reason, chainCheck);
+  }
+
+  /**
+   * Makes {@code replica} a voter once it has caught up, or removes it from the voters. Repeat the
+   * call on the leader while it is pending. A change that has not begun needs no cancellation.
+   */
+  public VoterChange.Result changeVoter(
+      NodeId replica, boolean isVoter, String caller, String reason) {
+    if (!state.replicas.contains(replica)) {
+      return new VoterChange.Refused(replica + " is not one of " + state.replicas);
+    }
+    if (!getAdmission().allowsReserve()) {
+      return new VoterChange.Pending(
+          state.replicas.get(state.self) + " does not lead, or is overloaded");
+    }
+    return getLeadership()
+        .getMembershipChange()
+        .requestChange(new VoterChange(replica.index(), isVoter, caller, reason));
+  }
+
+  Membership getMembership() {
+    return state.getMembership();
   }
 
   private void waitForSuccessor(long timeoutNanos, Runnable completion) {

@@ -78,7 +78,7 @@ public final class JournalSubscriber {
   private final class PollingSubscription implements Subscription {
     private final long id = environment.getRandom().nextLong();
     private final int journalId;
-    private final List<NodeId> replicas;
+    private final List<NodeId> settingsReplicas;
     private final Optional<List<Integer>> payloadTypes;
     private final EntryListener listener;
     private final ArrayDeque<Entry> bufferedEntries = new ArrayDeque<>();
@@ -109,11 +109,13 @@ public final class JournalSubscriber {
       this.nextIndex = firstIndex;
       this.payloadTypes = payloadTypes;
       this.listener = listener;
-      replicas = JournalIds.getReplicas(settings, journalId);
-      replicaIndex = environment.getRandom().nextInt(replicas.size());
+      settingsReplicas = JournalIds.getReplicas(settings, journalId);
+      replicaIndex = environment.getRandom().nextInt(settingsReplicas.size());
     }
 
     private void sendPoll() {
+      List<NodeId> replicas = environment.listReplicas(settingsReplicas);
+      replicaIndex %= replicas.size();
       environment.send(
           replicas.get(replicaIndex),
           new SubscriptionPoll(journalId, id, ++pollNumber, nextIndex, payloadTypes));
@@ -126,7 +128,7 @@ public final class JournalSubscriber {
           environment.schedule(
               delayNanos,
               () -> {
-                replicaIndex = (replicaIndex + 1) % replicas.size();
+                replicaIndex++;
                 sendPoll();
               });
     }
@@ -161,7 +163,7 @@ public final class JournalSubscriber {
         schedulePollOfNextReplica(RETRY_DELAY_NANOS);
       } else {
         if (!response.serving()) {
-          replicaIndex = (replicaIndex + 1) % replicas.size();
+          replicaIndex++;
         }
         entries.forEach(this::bufferEntry);
         deliverEntries();

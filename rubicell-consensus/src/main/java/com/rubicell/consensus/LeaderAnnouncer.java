@@ -20,15 +20,13 @@ final class LeaderAnnouncer {
 
   LeaderAnnouncer(ReplicaState state) {
     this.state = state;
-    notice = new LeaderNotice(state.options.journalId(), 0, false, Optional.empty());
+    notice = createNotice(0, false, Optional.empty());
   }
 
   void handleWatch(NodeId watcher, LeaderWatch watch) {
     watchNanosByNode.put(watcher, state.getRunningNanos());
     state.environment.send(
-        watcher,
-        new LeaderNotice(
-            notice.journalId(), notice.term(), notice.leading(), Optional.of(watch.probeNanos())));
+        watcher, createNotice(notice.term(), notice.leading(), Optional.of(watch.probeNanos())));
   }
 
   void announceCandidacy() {
@@ -36,11 +34,16 @@ final class LeaderAnnouncer {
   }
 
   void announceLeadership() {
-    sendNotice(new LeaderNotice(notice.journalId(), state.getTerm(), true, Optional.empty()));
+    sendNotice(createNotice(state.getTerm(), true, Optional.empty()));
   }
 
   void announceResignation() {
-    sendNotice(new LeaderNotice(notice.journalId(), notice.term(), false, Optional.empty()));
+    sendNotice(createNotice(notice.term(), false, Optional.empty()));
+  }
+
+  private LeaderNotice createNotice(long term, boolean isLeading, Optional<Long> probeNanos) {
+    return new LeaderNotice(
+        state.options.journalId(), term, isLeading, probeNanos, state.getMembership());
   }
 
   private void sendNotice(LeaderNotice newNotice) {

@@ -101,7 +101,7 @@ final class LeaderPlacement {
     reportByClient
         .values()
         .removeIf(report -> nowNanos - report.receiveNanos() > REPORT_LIFETIME_NANOS);
-    long probeNanos = peerLinks.recordProbe();
+    long probeNanos = peerLinks.recordProbe(state.getMembers(), state.getMembership());
     majorityMillisByReplica[state.self] =
         peerLinks.getMajorityMillis() + (reachesDispatch ? 0 : SETTLEMENT_CUT_MILLIS);
     state.broadcastMessage(
@@ -157,7 +157,7 @@ final class LeaderPlacement {
   }
 
   /**
-   * Returns the eligible peer with the shortest service time, or {@link ReplicaState#NO_REPLICA}.
+   * Returns the eligible voter with the shortest service time, or {@link ReplicaState#NO_REPLICA}.
    * Among those that are not clearly different it is the first in cyclic order.
    */
   int findBestPeer(IntPredicate isEligible) {
@@ -165,7 +165,9 @@ final class LeaderPlacement {
     long bestMillis = Long.MAX_VALUE;
     for (int offset = 1; offset < state.replicas.size(); offset++) {
       int peer = (state.self + offset) % state.replicas.size();
-      if (isEligible.test(peer) && isClearlyBetter(peer, bestMillis)) {
+      if (state.getMembership().hasVoter(peer)
+          && isEligible.test(peer)
+          && isClearlyBetter(peer, bestMillis)) {
         bestPeer = peer;
         bestMillis = computeServiceMillis(peer);
       }

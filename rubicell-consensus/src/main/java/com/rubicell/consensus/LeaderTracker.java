@@ -2,6 +2,7 @@ package com.rubicell.consensus;
 
 import com.rubicell.consensus.ClientMessages.LeaderNotice;
 import com.rubicell.consensus.ClientMessages.LeaderWatch;
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -41,7 +42,9 @@ public final class LeaderTracker {
   private final class TrackedJournal {
     private final List<Consumer<NodeId>> listeners = new ArrayList<>();
     private final List<NodeId> replicas;
+    private final List<NodeId> settingsReplicas;
     private final RoundTripMeter links;
+    private Membership membership;
     private @Nullable NodeId leader;
 
     /** The lowest term that may still have a leader. */
@@ -53,7 +56,11 @@ public final class LeaderTracker {
     private int serviceMillis;
 
     TrackedJournal(int journalId) {
-      replicas = JournalIds.getReplicas(settings, journalId);
+      replicas = JournalIds.listPossibleReplicas(settings, journalId);
+      settingsReplicas = JournalIds.getReplicas(settings, journalId);
+      membership =
+          Membership.createUnknown(
+              Membership.createBitmap(environment.listReplicas(settingsReplicas)));
       links =
           new RoundTripMeter(
               environment,
@@ -120,7 +127,10 @@ public final class LeaderTracker {
     if (journal.leaderSilenceNanos > LEADER_TIMEOUT_NANOS) {
       journal.leader = null;
     }
-    long probeNanos = journal.links.recordProbe();
+    int members =
+        Membership.createBitmap(environment.listReplicas(journal.settingsReplicas))
+            | journal.membership.getAllVoters();
+    long probeNanos = journal.links.recordProbe(members, journal.membership);
     boolean isConnected = journal.links.reachesMajority();
     if (!LeaderPlacement.isLatencySensitive(environment.getNodeId())) {
       // Settlement can wait, so only a lasting cut may cost dispatch a handover. In a bare
@@ -128,7 +138,7 @@ public final class LeaderTracker {
       List<NodeId> unreachableReplicas = journal.links.getHealth().unreachableReplicas();
       isConnected =
           unreachableReplicas.equals(journal.unreachableReplicas)
-              && unreachableReplicas.size() < journal.replicas.size();
+              && unreachableReplicas.size() < Integer.bitCount(members);
       journal.unreachableReplicas = unreachableReplicas;
     }
     journal.connectedNanos = isConnected ? journal.connectedNanos + intervalNanos : 0;
@@ -141,7 +151,11 @@ public final class LeaderTracker {
                 : new int[0],
             journal.serviceMillis,
             environment.getWallClockMillis());
-    journal.replicas.forEach(replica -> environment.send(replica, watch));
+    for (NodeId replica : journal.replicas) {
+      if ((members >> replica.index() & 1) != 0) {
+        environment.send(replica, watch);
+      }
+    }
   }
 
   private void handleNotice(NodeId source, LeaderNotice notice) {
@@ -152,6 +166,9 @@ public final class LeaderTracker {
     notice
         .probeNanos()
         .ifPresent(probeNanos -> journal.links.recordAnswer(source.index(), probeNanos));
+    if (notice.membership().isNewerThan(journal.membership)) {
+      journal.membership = notice.membership();
+    }
     if (notice.term() < journal.term) {
       return;
     }

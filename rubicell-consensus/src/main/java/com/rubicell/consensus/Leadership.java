@@ -10,7 +10,6 @@ import com.rubicell.journal.EntryHeader;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -31,6 +30,7 @@ final class Leadership {
   private final ReplicaState state;
   private final Runnable commitListener;
   private final long term;
+  private final MembershipChange membershipChange;
   private final long termStartIndex;
   private final long startNanos;
   private final long earlierRoundNanos;
@@ -58,6 +58,7 @@ final class Leadership {
     termStartIndex = pushedIndex + 1;
     int replicaCount = state.replicas.size();
     matchIndexes = new long[replicaCount];
+    membershipChange = new MembershipChange(state, this);
     respondedRounds = new long[replicaCount];
     responseNanos = new long[replicaCount];
     entryDelaysMillis = new long[replicaCount];
@@ -72,6 +73,10 @@ final class Leadership {
   /** See {@link ReplicatedJournal#getEarlierConfirmationNanos}. */
   long getEarlierRoundNanos() {
     return earlierRoundNanos;
+  }
+
+  MembershipChange getMembershipChange() {
+    return membershipChange;
   }
 
   long getTermStartIndex() {
@@ -149,17 +154,9 @@ final class Leadership {
             < QUORUM_TIMEOUT_FACTOR * state.options.electionTimeoutNanos();
   }
 
-  private boolean hasMajority(IntPredicate predicate) {
-    int replicaCount = 0;
-    for (int replica = 0; replica < state.replicas.size(); replica++) {
-      replicaCount += predicate.test(replica) ? 1 : 0;
-    }
-    return replicaCount >= state.getMajority();
-  }
-
   /** Returns whether a majority responds and takes entries. */
   boolean hasResponsiveMajority() {
-    return hasMajority(replica -> isResponsive(replica) && !diskExhausted[replica]);
+    return state.hasQuorum(replica -> isResponsive(replica) && !diskExhausted[replica]);
   }
 
   /**
@@ -168,13 +165,13 @@ final class Leadership {
    */
   boolean hasDiskSpace() {
     return !state.log.isDiskLow()
-        && hasMajority(replica -> isResponsive(replica) && !diskLow[replica]);
+        && state.hasQuorum(replica -> isResponsive(replica) && !diskLow[replica]);
   }
 
   /** As {@link #hasDiskSpace}, for half of the reserve. */
   boolean hasHalfOfReserve() {
     return !state.log.isDiskCritical()
-        && hasMajority(replica -> isResponsive(replica) && !diskCritical[replica]);
+        && state.hasQuorum(replica -> isResponsive(replica) && !diskCritical[replica]);
   }
 
   /**
@@ -182,17 +179,29 @@ final class Leadership {
    * index}.
    */
   boolean canSucceed(int peer, long index) {
+    return state.getMembership().hasVoter(peer) && isCurrent(peer, index);
+  }
+
+  /** As {@link #canSucceed}, whether or not {@code peer} votes. */
+  boolean isCurrent(int peer, long index) {
     return state.getRunningNanos() - responseNanos[peer] < state.options.electionTimeoutNanos() / 2
         && !diskLow[peer]
         && !cannotLead[peer]
         && matchIndexes[peer] >= index;
   }
 
+  /** Returns whether {@code replica} responds, takes entries and has synced entry {@code index}. */
+  boolean isReplicating(int replica, long index) {
+    return isResponsive(replica) && !diskExhausted[replica] && matchIndexes[replica] >= index;
+  }
+
+  long getMatchIndex(int replica) {
+    return matchIndexes[replica];
+  }
+
   /** Returns how long entries wait on their way to a majority. */
   long getEntryDelayMillis() {
-    long[] sortedMillis = entryDelaysMillis.clone();
-    Arrays.sort(sortedMillis);
-    return sortedMillis[state.getMajority() - 1];
+    return -state.getMembership().findQuorumValue(each -> -entryDelaysMillis[each]);
   }
 
   void confirmCommitIndex(LongConsumer callback) {
@@ -239,6 +248,9 @@ final class Leadership {
     diskExhausted[peer] = progress.diskExhausted();
     cannotLead[peer] = progress.cannotLead();
     entryDelaysMillis[peer] = progress.entryDelayMillis();
+    if (progress.isMembershipDurable()) {
+      membershipChange.recordSynced(peer, progress.sender().getMembership());
+    }
     recordMatchIndex(peer, progress.matchIndex());
     recordRound(peer, progress.round());
   }
@@ -249,14 +261,13 @@ final class Leadership {
   void discardProgress(int peer) {
     matchIndexes[peer] = 0;
     respondedRounds[peer] = 0;
+    membershipChange.discardSynced(peer);
   }
 
   void recordMatchIndex(int replica, long matchIndex) {
-    if (matchIndex <= matchIndexes[replica]) {
-      return;
-    }
-    matchIndexes[replica] = matchIndex;
-    long majorityIndex = findMajorityValue(matchIndexes);
+    // An unchanged index can commit an entry too, once a voter has been removed.
+    matchIndexes[replica] = Math.max(matchIndexes[replica], matchIndex);
+    long majorityIndex = state.getMembership().findQuorumValue(each -> matchIndexes[each]);
     // An entry of an earlier term on a majority can still be replaced, so it commits only
     // together with an entry of this term.
     if (majorityIndex >= termStartIndex && majorityIndex > state.log.getCommitIndex()) {
@@ -269,16 +280,12 @@ final class Leadership {
 
   private void recordRound(int replica, long respondedRound) {
     respondedRounds[replica] = Math.max(respondedRounds[replica], respondedRound);
-    long confirmedRound = confirmations.isEmpty() ? 0 : findMajorityValue(respondedRounds);
+    long confirmedRound =
+        confirmations.isEmpty()
+            ? 0
+            : state.getMembership().findQuorumValue(each -> respondedRounds[each]);
     while (!confirmations.isEmpty() && confirmations.getFirst().round() <= confirmedRound) {
       confirmations.removeFirst().callback().accept(state.log.getCommitIndex());
     }
-  }
-
-  /** Returns the highest value that a majority has reached. */
-  private long findMajorityValue(long[] values) {
-    long[] sortedValues = values.clone();
-    Arrays.sort(sortedValues);
-    return sortedValues[sortedValues.length - state.getMajority()];
   }
 }

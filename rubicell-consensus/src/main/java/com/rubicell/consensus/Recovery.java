@@ -92,8 +92,12 @@ final class Recovery {
     if (state.log.getVoterState().blank()) {
       return Optional.of("it started on an empty disk");
     }
-    int requiredCount = state.getMajority() - 1;
-    long peerCount = undecidedPeerCount + answeredPeers.stream().filter(isReachable::test).count();
+    int requiredCount = (Integer.bitCount(state.getMembership().newVoters()) - 1) / 2;
+    long peerCount =
+        undecidedPeerCount
+            + answeredPeers.stream()
+                .filter(peer -> isReachable.test(peer) && state.getMembership().hasVoter(peer))
+                .count();
     return peerCount < requiredCount
         ? Optional.of(peerCount + " of the " + requiredCount + " required peers have answered it")
         : Optional.empty();
@@ -108,6 +112,7 @@ final class Recovery {
   void handleTick() {
     if (isCollectingResponses()) {
       sendRequests();
+      checkQuorum(); // The voters may have changed since the last response.
     } else if (phase == Phase.COPYING_LOG) {
       continueCopying();
     }
@@ -147,7 +152,12 @@ final class Recovery {
     long term = Math.max(state.getTerm(), state.getLastPosition().term());
     // Recording a vote for itself makes the replica refuse every candidate of this term.
     state.log.saveVoterState(
-        new VoterState(term, state.self, state.log.getVoterState().incarnations(), false));
+        new VoterState(
+            term,
+            state.self,
+            state.log.getVoterState().incarnations(),
+            false,
+            state.getMembership()));
     long completedNonce = nonce;
     state.log.runWhenDurable(
         () -> {
@@ -181,10 +191,14 @@ final class Recovery {
         peer -> !responses.containsKey(peer));
   }
 
+  private boolean isRecoveryQuorum(IntPredicate isMember) {
+    return state.getMembership().getAllVoters() == 1 << state.self
+        || state.getMembership().intersectsEveryMajority(state.selectReplicas(isMember));
+  }
+
   private void checkQuorum() {
-    int replicaCount = state.replicas.size();
-    int memberCount = responses.size() + (isDiskTrusted ? 1 : 0);
-    if (memberCount < Math.min(replicaCount - 1, replicaCount - state.getMajority() + 1)) {
+    if (!isRecoveryQuorum(
+        replica -> responses.containsKey(replica) || (replica == state.self && isDiskTrusted))) {
       return;
     }
     if (phase == Phase.READING_INCARNATION) {

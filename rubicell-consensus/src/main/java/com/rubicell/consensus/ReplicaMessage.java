@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.journal.Entry;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
@@ -7,6 +8,7 @@ import com.rubicell.protocol.MessageId;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.Since;
 import java.util.List;
+import java.util.Optional;
 
 /** A message between the replicas of one journal. */
 public sealed interface ReplicaMessage extends Message {
@@ -18,9 +20,23 @@ public sealed interface ReplicaMessage extends Message {
    * @param incarnations its crash vector, which the receiver merges before it handles the message
    * @param isClockConfirmed whether {@code wallClockMillis}, which is slewed, agrees with journal
    *     time
+   * @param membership empty if it is the initial one of all replicas in {@code incarnations}, since
+   *     it would add a third to a heartbeat
    */
   record SenderState(
-      long term, long[] incarnations, long wallClockMillis, @Since(2) boolean isClockConfirmed) {}
+      long term,
+      long[] incarnations,
+      long wallClockMillis,
+      @Since(2) boolean isClockConfirmed,
+      @Since(6) Optional<Membership> membership) {
+    long getIncarnation(int replica) {
+      return replica < incarnations.length ? incarnations[replica] : 0;
+    }
+
+    Membership getMembership() {
+      return membership.orElseGet(() -> Membership.createInitial((1 << incarnations.length) - 1));
+    }
+  }
 
   /** Keeps the wall clocks of all replicas known to each other. */
   @MessageId(100)
@@ -88,7 +104,8 @@ public sealed interface ReplicaMessage extends Message {
       @Since(3) boolean diskCritical,
       int entryDelayMillis,
       @Since(3) boolean cannotLead,
-      @Since(3) boolean diskExhausted)
+      @Since(3) boolean diskExhausted,
+      @Since(6) boolean isMembershipDurable)
       implements ReplicaMessage {}
 
   /** Tells a follower to start an election at once, because the leader has stepped down. */

@@ -2,10 +2,14 @@ package com.rubicell.consensus;
 
 import com.rubicell.consensus.ReplicaMessage.ReplicaKeepalive;
 import com.rubicell.consensus.ReplicaMessage.SenderState;
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.consensus.storage.VoterState;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -13,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state that the parts of one replica share. A peer is named by its index in the replica list.
+ * The state that the parts of one replica share. A peer is named by its index in {@link #replicas}.
  */
 final class ReplicaState {
   static final int NO_REPLICA = -1;
@@ -26,7 +30,10 @@ final class ReplicaState {
   final ReplicaOptions options;
   final ReplicaLog log;
   final JournalClock clock;
+
+  /** Every node that can be a replica of this journal. */
   final List<NodeId> replicas;
+
   final int self;
 
   /** While {@link ChainCheck} runs, no {@link ReplicaMessage} is sent or handled. */
@@ -35,25 +42,33 @@ final class ReplicaState {
   /** See {@link JournalReplica#setPreparedToLead}. */
   boolean isPreparedToLead = true;
 
-  private final List<NodeId> peers;
+  private final List<NodeId> settingsReplicas;
+
+  /** The voters, and the other replicas that the topology lists, as a bitmap. */
+  private int members;
+
+  private List<NodeId> peers = List.of();
   private ReplicaRole role = ReplicaRole.RECOVERING;
   private int leader = NO_REPLICA;
   private long leaderContactNanos;
   private long leaderContactMonotonicNanos;
   private long lastRoundNanos;
+  private int unsyncedMembershipCount;
   private long lastNonce;
   private long runningNanos;
   private long lastMonotonicNanos;
 
   ReplicaState(
-      Environment environment, ReplicaOptions options, ReplicaLog log, List<NodeId> replicas) {
+      Environment environment, ReplicaOptions options, ReplicaLog log, ClusterSettings settings) {
     this.environment = environment;
     this.options = options;
     this.log = log;
-    this.clock = new JournalClock(environment, replicas.size());
-    this.replicas = replicas;
+    replicas = JournalIds.listPossibleReplicas(settings, options.journalId());
+    settingsReplicas = JournalIds.getReplicas(settings, options.journalId());
+    clock = new JournalClock(environment, 1);
     self = replicas.indexOf(environment.getNodeId());
-    peers = replicas.stream().filter(replica -> !replica.equals(environment.getNodeId())).toList();
+    clock.setVotingPeers(getMembership().getAllVoters() & ~(1 << self));
+    updateMembers();
     lastNonce = environment.getRandom().nextLong(Long.MAX_VALUE / 2);
     lastMonotonicNanos = environment.getMonotonicNanos();
     leaderContactMonotonicNanos = lastMonotonicNanos;
@@ -124,8 +139,70 @@ final class ReplicaState {
     return environment.getMonotonicNanos() - lastRoundNanos;
   }
 
-  int getMajority() {
-    return replicas.size() / 2 + 1;
+  /**
+   * Follows the topology and the membership. A listed replica that does not vote gets every entry.
+   */
+  void updateMembers() {
+    int current =
+        Membership.createBitmap(environment.listReplicas(settingsReplicas))
+            | getMembership().getAllVoters()
+            | 1 << self;
+    if (current != members) {
+      members = current;
+      peers = listReplicas(members & ~(1 << self));
+    }
+  }
+
+  int getMembers() {
+    return members;
+  }
+
+  List<NodeId> getPeers() {
+    return peers;
+  }
+
+  List<NodeId> listReplicas(int bitmap) {
+    return replicas.stream().filter(replica -> (bitmap >> replica.index() & 1) != 0).toList();
+  }
+
+  Membership getMembership() {
+    return log.getVoterState().membership();
+  }
+
+  void saveMembership(Membership membership) {
+    VoterState current = log.getVoterState();
+    if (!membership.isJoint() && current.membership().isJoint()) {
+      environment.execute(
+          () -> LOGGER.info("The voters are now {}", listReplicas(membership.newVoters())));
+    }
+    log.saveVoterState(
+        new VoterState(
+            current.term(),
+            current.votedFor(),
+            current.incarnations(),
+            current.blank(),
+            membership));
+    clock.setVotingPeers(membership.getAllVoters() & ~(1 << self));
+    updateMembers();
+    unsyncedMembershipCount++;
+    log.runWhenDurable(() -> unsyncedMembershipCount--);
+  }
+
+  boolean isMembershipDurable() {
+    return unsyncedMembershipCount == 0;
+  }
+
+  /** Returns a bitmap by replica index. */
+  int selectReplicas(IntPredicate predicate) {
+    int selected = 0;
+    for (int replica = 0; replica < replicas.size(); replica++) {
+      selected |= predicate.test(replica) ? 1 << replica : 0;
+    }
+    return selected;
+  }
+
+  boolean hasQuorum(IntPredicate predicate) {
+    return getMembership().isQuorum(selectReplicas(predicate));
   }
 
   long getTerm() {
@@ -134,19 +211,28 @@ final class ReplicaState {
 
   void saveTerm(long term, int votedFor) {
     VoterState current = log.getVoterState();
-    log.saveVoterState(new VoterState(term, votedFor, current.incarnations(), current.blank()));
+    log.saveVoterState(
+        new VoterState(
+            term, votedFor, current.incarnations(), current.blank(), current.membership()));
   }
 
   long getIncarnation(int replica) {
-    return log.getVoterState().incarnations()[replica];
+    long[] incarnations = log.getVoterState().incarnations();
+    return replica < incarnations.length ? incarnations[replica] : 0;
   }
 
   void saveIncarnation(int replica, long incarnation) {
     VoterState current = log.getVoterState();
-    long[] incarnations = current.incarnations().clone();
+    long[] incarnations =
+        Arrays.copyOf(current.incarnations(), Math.max(current.incarnations().length, replica + 1));
     incarnations[replica] = incarnation;
     log.saveVoterState(
-        new VoterState(current.term(), current.votedFor(), incarnations, current.blank()));
+        new VoterState(
+            current.term(),
+            current.votedFor(),
+            incarnations,
+            current.blank(),
+            current.membership()));
   }
 
   LogPosition getLastPosition() {
@@ -167,11 +253,16 @@ final class ReplicaState {
   }
 
   SenderState createSenderState() {
+    Membership membership = getMembership();
+    long[] incarnations = log.getVoterState().incarnations();
+    boolean isImplied =
+        membership.term() == 0 && membership.newVoters() == (1 << incarnations.length) - 1;
     return new SenderState(
         getTerm(),
-        log.getVoterState().incarnations(),
+        incarnations,
         clock.getLocalTimeMillis(),
-        clock.isConfirmed());
+        clock.isConfirmed(),
+        isImplied ? Optional.empty() : Optional.of(membership));
   }
 
   /** Replacing a busy leader would not help, because its successor has the same work to do. */
@@ -188,10 +279,17 @@ final class ReplicaState {
         KEEPALIVE_DURATION_FACTOR * options.electionTimeoutNanos());
   }
 
-  /** Returns the peer after {@code replica} in cyclic order. */
+  /**
+   * Returns the voting peer after {@code replica} in cyclic order, or this replica if it has none.
+   */
   int getNextPeer(int replica) {
-    int next = (replica + 1) % replicas.size();
-    return next == self ? (next + 1) % replicas.size() : next;
+    for (int offset = 1; offset <= replicas.size(); offset++) {
+      int next = (replica + offset) % replicas.size();
+      if (next != self && getMembership().hasVoter(next)) {
+        return next;
+      }
+    }
+    return self;
   }
 
   /** Sends {@code message}, unless {@code peer} is this replica. */
@@ -205,7 +303,7 @@ final class ReplicaState {
   void broadcastMessage(ReplicaMessage message, IntPredicate peerFilter) {
     for (int offset = 1; offset < replicas.size(); offset++) {
       int peer = (self + offset) % replicas.size();
-      if (peerFilter.test(peer)) {
+      if ((members >> peer & 1) != 0 && peerFilter.test(peer)) {
         sendMessage(peer, message);
       }
     }

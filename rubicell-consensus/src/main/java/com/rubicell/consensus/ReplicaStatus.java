@@ -1,6 +1,7 @@
 package com.rubicell.consensus;
 
 import com.rubicell.protocol.NodeId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param isDiskExhausted whether the disk is too full for any further entry
  * @param isBlank whether it started on an empty disk and has not recovered since
  * @param peerLinks how this replica reaches the others
+ * @param voters the newest that it knows of; during a change, both the old and the new ones
  */
 public record ReplicaStatus(
     int journalId,
@@ -30,7 +32,8 @@ public record ReplicaStatus(
     boolean isDiskLow,
     boolean isDiskExhausted,
     boolean isBlank,
-    LinkHealth peerLinks) {
+    LinkHealth peerLinks,
+    List<NodeId> voters) {
   /**
    * Returns whether the replica has recovered, exchanges messages with a leader in both directions,
    * keeps up with its entries and can store more.

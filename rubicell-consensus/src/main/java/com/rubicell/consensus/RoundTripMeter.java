@@ -1,5 +1,6 @@
 package com.rubicell.consensus;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.Arrays;
@@ -30,19 +31,29 @@ final class RoundTripMeter {
   private final int[] unansweredCounts;
   private long slowNanos;
 
+  /** The replicas that got the last probe, as a bitmap. */
+  private int members;
+
+  private Membership membership;
+
+  /** {@code replicas} are all that the journal can have. */
   RoundTripMeter(
       Environment environment, List<NodeId> replicas, int slowMillis, long intervalNanos) {
     this.environment = environment;
     this.replicas = replicas;
     this.slowMillis = slowMillis;
     this.intervalNanos = intervalNanos;
+    members = Membership.createBitmap(replicas);
+    membership = Membership.createUnknown(members);
     unansweredCounts = new int[replicas.size()];
     roundTripsMillis = new int[replicas.size()];
     Arrays.setAll(roundTripsMillis, replica -> isSelf(replica) ? 0 : UNREACHABLE_MILLIS);
   }
 
-  /** Counts a probe to every replica, and returns the time that their answers must echo. */
-  long recordProbe() {
+  /** Counts a probe to the bitmap {@code members}, and returns the time that answers must echo. */
+  long recordProbe(int members, Membership membership) {
+    this.members = members;
+    this.membership = membership;
     for (int replica = 0; replica < replicas.size(); replica++) {
       if (unansweredCounts[replica] == MAX_UNANSWERED_PROBES) {
         roundTripsMillis[replica] = UNREACHABLE_MILLIS;
@@ -76,18 +87,21 @@ final class RoundTripMeter {
     return getMajorityMillis() < UNREACHABLE_MILLIS;
   }
 
-  /** Returns the time in which a majority answers. A replica answers itself at once. */
+  /**
+   * Returns the time in which a majority of the voters answers. A replica answers itself at once.
+   */
   int getMajorityMillis() {
-    int[] sortedMillis = copyRoundTripsMillis();
-    Arrays.sort(sortedMillis);
-    return sortedMillis[sortedMillis.length / 2];
+    return (int) -membership.findQuorumValue(replica -> -roundTripsMillis[replica]);
   }
 
   LinkHealth getHealth() {
     return new LinkHealth(
         reachesMajority() ? OptionalInt.of(getMajorityMillis()) : OptionalInt.empty(),
         slowNanos >= SLOW_DURATION_NANOS,
-        replicas.stream().filter(replica -> !isReachable(replica.index())).toList());
+        replicas.stream()
+            .filter(
+                replica -> (members >> replica.index() & 1) != 0 && !isReachable(replica.index()))
+            .toList());
   }
 
   private boolean isSelf(int replica) {

@@ -18,7 +18,7 @@ public interface StateMachine {
   /**
    * Reports that this replica leads {@code term} and has applied the term's first entry. The log
    * holds no unapplied entry at this point, so every later entry until {@link
-   * #handleLeadershipLost} is one that this state machine appended.
+   * #handleLeadershipLost} is one that this state machine appended, or a {@link VoterChange}.
    */
   void handleLeadershipGained(long term);
 

@@ -34,9 +34,7 @@ final class UncommittedEntries {
   /** Records that this process has stopped leading, with {@link Leadership#getCommitPosition}. */
   void recordResignation(LogPosition commitPosition) {
     finalCommit = commitPosition;
-    for (int peer = 0; peer < state.replicas.size(); peer++) {
-      sendProof(peer);
-    }
+    state.getPeers().forEach(peer -> sendProof(peer.index()));
   }
 
   /** Sends {@code peer} the final commit index of this log's last term, if the log exceeds it. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,7 +206,8 @@ class LeaderPlacementTest {
     }
     var keepalive =
         new ReplicaMessage.ReplicaKeepalive(
-            new ReplicaMessage.SenderState(1, new long[] {1, 1, 1, 1, 1}, 0, false),
+            new ReplicaMessage.SenderState(
+                1, new long[] {1, 1, 1, 1, 1}, 0, false, Optional.empty()),
             leader.nodeId.index());
     for (int stallMillis = 40; stallMillis < 340; stallMillis += 10) {
       leader.getEnvironment().pause();

@@ -35,13 +35,22 @@ final class RandomFaultScenario {
   private final SplittableRandom random;
   private final List<Consumer<SimulatedReplica>> faults = new ArrayList<>();
   private final SimulatedDisk[] diskImages;
+  private final boolean changesVoters;
   private final double targetedRollbackProbability;
   private @Nullable SimulatedReplica damagedReplica;
   private boolean faultsEnabled = true;
   private long subscribedIndex;
 
   RandomFaultScenario(long seed) {
-    cluster = new SimulatedCluster(seed, seed % 3 == 0 ? 3 : 5);
+    this(seed, /* changesVoters= */ false);
+  }
+
+  RandomFaultScenario(long seed, boolean changesVoters) {
+    this.changesVoters = changesVoters;
+    int voterCount = seed % 3 == 0 ? 3 : 5;
+    cluster =
+        new SimulatedCluster(
+            seed, changesVoters ? 5 + (int) (seed % 4 / 3) * 2 : voterCount, voterCount);
     random = cluster.simulation.getRandom().split();
     diskImages =
         cluster.replicas.stream()
@@ -77,6 +86,7 @@ final class RandomFaultScenario {
 
   /**
    * Runs the seeds from {@code arguments[0]} up to {@code arguments[1]} and prints the failures.
+   * With a third argument, the voters change.
    */
   public static void main(String[] arguments) {
     long failureCount =
@@ -85,7 +95,7 @@ final class RandomFaultScenario {
             .filter(
                 seed -> {
                   try {
-                    new RandomFaultScenario(seed).runScenario();
+                    new RandomFaultScenario(seed, arguments.length > 2).runScenario();
                     return false;
                   } catch (RuntimeException | AssertionError e) {
                     System.out.println("seed=" + seed + ": " + e);
@@ -129,6 +139,17 @@ final class RandomFaultScenario {
           cluster.appendEntry(leader).timeMillis()
               <= cluster.simulation.getTimeMillis() + MAX_CLOCK_ERROR_MILLIS,
           "one wrong clock moved journal time");
+    }
+    if (changesVoters && random.nextInt(10) == 0) {
+      int voters = leader.getJournal().getMembership().newVoters();
+      int index = random.nextInt(cluster.replicas.size());
+      leader
+          .getJournal()
+          .changeVoter(
+              cluster.replicas.get(index).nodeId,
+              (voters >> index & 1) == 0,
+              "administrator:test",
+              "a random change");
     }
     long committedIndex = cluster.history.getLastIndex();
     leader

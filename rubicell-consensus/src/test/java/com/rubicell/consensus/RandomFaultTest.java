@@ -19,6 +19,12 @@ class RandomFaultTest {
   }
 
   @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void keepsCommittedEntriesWhileTheVotersChange(long seed) {
+    new RandomFaultScenario(seed, /* changesVoters= */ true).runScenario();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3, 4})
   void repeatsTheTraceOfASeed(long seed) {
     assertEquals(

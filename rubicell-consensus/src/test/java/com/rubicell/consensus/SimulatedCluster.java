@@ -2,6 +2,7 @@ package com.rubicell.consensus;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.testkit.SimulatedNetwork;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
@@ -20,12 +21,20 @@ final class SimulatedCluster {
   final JournalHistory history = new JournalHistory();
   final List<SimulatedReplica> replicas;
 
+  /** The replicas that vote at the start. The others start on empty disks. */
+  final List<NodeId> firstVoters;
+
   SimulatedCluster(long seed, int replicaCount) {
+    this(seed, replicaCount, replicaCount);
+  }
+
+  SimulatedCluster(long seed, int replicaCount, int voterCount) {
     simulation = new Simulation(seed);
     network = simulation.getNetwork();
     settings =
         new ClusterSettings(
             "test", 1, replicaCount, 1, 3, 1800, 60, 60, 0, 250, 15, ELECTION_TIMEOUT_MILLIS);
+    firstVoters = settings.getDispatchReplicas().subList(0, voterCount);
     replicas =
         settings.getDispatchReplicas().stream()
             .map(nodeId -> new SimulatedReplica(this, nodeId))

@@ -44,7 +44,9 @@ final class SimulatedReplica implements StateMachine {
     this.cluster = cluster;
     this.nodeId = nodeId;
     disk = new SimulatedDisk(cluster.simulation);
-    JournalReplica.format(disk, cluster.settings, nodeId);
+    if (cluster.firstVoters.contains(nodeId)) {
+      JournalReplica.createSeeder(disk, cluster.settings, nodeId, cluster.firstVoters).finish();
+    }
   }
 
   SimulatedEnvironment getEnvironment() {
@@ -121,14 +123,15 @@ final class SimulatedReplica implements StateMachine {
   public void applyEntry(Entry entry) {
     assertEquals(++appliedIndex, entry.header().index());
     if (appliedIndex > cluster.history.getLastIndex()) {
-      long votersWithoutEntry =
+      int replicasWithoutEntry =
           cluster.replicas.stream()
               .filter(
                   replica ->
                       replica.hasRecovered() && replica.getStatus().lastIndex() < appliedIndex)
-              .count();
-      assertTrue(
-          votersWithoutEntry <= cluster.replicas.size() / 2,
+              .mapToInt(replica -> 1 << replica.nodeId.index())
+              .sum();
+      assertFalse(
+          getJournal().getMembership().isQuorum(replicasWithoutEntry),
           "a majority of voters lacks a committed entry");
     }
     cluster.history.recordEntry(entry);

@@ -339,7 +339,7 @@ class StorageFaultTest {
     buffer.putInt(0, (int) checksum.getValue());
     disk.write("metadata", 0, List.of(bytes));
     assertEquals(
-        "storage format version of metadata must be 1, but was 2",
+        "storage format version of metadata must be 1 or 6, but was 2",
         assertThrows(FormatException.class, () -> cluster.replicas.getFirst().restartWith(disk))
             .getMessage());
   }

@@ -2,7 +2,9 @@ package com.rubicell.journal;
 
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Numbers the journals of a cluster: 0 is dispatch, and metering shard {@code s} is {@code s + 1}.
@@ -24,6 +26,15 @@ public final class JournalIds {
       case API, GATEWAY, SETTLER ->
           throw new IllegalArgumentException(replica + " is not a journal replica");
     };
+  }
+
+  /** Returns every node that can be a replica of the journal, by index. */
+  public static List<NodeId> listPossibleReplicas(ClusterSettings settings, int journalId) {
+    return journalId == DISPATCH
+        ? IntStream.range(0, ClusterSettings.MAX_DISPATCH_REPLICA_COUNT)
+            .mapToObj(index -> NodeId.of(NodeRole.DISPATCH, index))
+            .toList()
+        : getReplicas(settings, journalId);
   }
 
   public static List<NodeId> getReplicas(ClusterSettings settings, int journalId) {

@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
  * Settings that every node of a cluster shares.
  *
  * @param epoch 1 at creation; a restore from the archive increments it
+ * @param dispatchReplicaCount the number that the topology listed when these settings were read;
+ *     {@link Environment#listReplicas} has the present replicas, and the journal knows its voters
  * @param meteringShardCount the number of shards at creation; later shards are journaled
  * @param settlementStartSecond the Unix second at which the first settled period starts
  * @param electionTimeoutMillis the timeout of the lowest-ranked dispatch replica
@@ -24,6 +26,10 @@ public record ClusterSettings(
     int deliveryWindowMillis,
     int holdTimeoutSeconds,
     int electionTimeoutMillis) {
+  /** A single voter would have no peer to recover from. */
+  public static final int MIN_VOTER_COUNT = 2;
+
+  public static final int MAX_DISPATCH_REPLICA_COUNT = 7;
   public static final int METERING_REPLICA_COUNT = 3;
 
   public List<NodeId> getDispatchReplicas() {

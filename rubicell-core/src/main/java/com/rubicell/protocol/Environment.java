@@ -26,6 +26,15 @@ public interface Environment {
 
   RandomGenerator getRandom();
 
+  /**
+   * Returns the nodes that the topology lists now with the role and shard of {@code
+   * settingsReplicas}, by ascending index. Any thread may call it. The default is a topology that
+   * never changes.
+   */
+  default List<NodeId> listReplicas(List<NodeId> settingsReplicas) {
+    return settingsReplicas;
+  }
+
   /** Sends without blocking. The message may be lost, duplicated, delayed or reordered. */
   void send(NodeId destination, Message message);
 
@@ -62,10 +71,7 @@ public interface Environment {
    */
   Cancellable scheduleRepeating(long intervalNanos, Runnable task);
 
-  /**
-   * Runs {@code task} on the node thread after the current input. The only method that other
-   * threads may call.
-   */
+  /** Runs {@code task} on the node thread after the current input. Other threads may call it. */
   void execute(Runnable task);
 
   /**

@@ -10,6 +10,11 @@ public enum NodeRole {
   GATEWAY,
   SETTLER;
 
+  /** Returns whether nodes of this role store a journal. */
+  public boolean isReplica() {
+    return this == DISPATCH || this == METERING;
+  }
+
   /** Returns the lower-case name used in node ids and configuration. */
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package com.rubicell.node;
 
 import com.rubicell.consensus.LinkHealth;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.transport.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.util.HashSet;
@@ -34,7 +35,8 @@ final class LinkHealthReporter {
               sample.set(source.get());
               // A shard's replica gets its gauge when it is first unreachable.
               Stream.concat(
-                      context.getSettings().getDispatchReplicas().stream().map(NodeId::toString),
+                      context.getConfiguration().getTopology().getNodes(NodeRole.DISPATCH).stream()
+                          .map(NodeId::toString),
                       listUnreachableReplicas(Objects.requireNonNull(sample.get())).stream())
                   .filter(registeredReplicas::add)
                   .forEach(

@@ -78,6 +78,7 @@ class AuthorityRotationTest {
 
   private void rotateAuthorities(Path device) throws Exception {
     assertRefused("move-nodes", "the next step is 'rubicell authority add'");
+    assertRefused("retire", "no rotation is in progress");
     runCommand("authority", "add");
     waitForStatus("move-clients");
     runCommand("authority", "move-clients");

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -223,11 +224,7 @@ public final class ClusterConfiguration {
     checkDivisor("assessment_window_s", windowSeconds, "cluster.period_s", periodSeconds);
     checkDivisor("period_s", periodSeconds, "cluster.settlement_start", startSecond);
     int listedShardCount =
-        Math.max(
-            1,
-            Math.ceilDiv(
-                topology.getNodes(NodeRole.METERING).size(),
-                ClusterSettings.METERING_REPLICA_COUNT));
+        topology.getNodes(NodeRole.METERING).stream().mapToInt(NodeId::shard).max().orElse(0) + 1;
     return new ClusterSettings(
         cluster.getText("id", Pattern.compile("[A-Za-z0-9_-]{1,64}")),
         cluster.getInt("epoch", 1, 1, 65535),
@@ -268,24 +265,24 @@ public final class ClusterConfiguration {
   }
 
   private static void checkMembership(Topology topology, ClusterSettings settings) {
-    if (settings.dispatchReplicaCount() != 3 && settings.dispatchReplicaCount() != 5) {
-      throw new ConfigurationException(
-          "[hosts] must list 3 or 5 dispatch nodes, but lists " + settings.dispatchReplicaCount());
-    }
-    List<NodeId> requiredNodes = new ArrayList<>(settings.getDispatchReplicas());
-    requiredNodes.addAll(settings.getSettlers());
     for (NodeRole role : NodeRole.values()) {
       if (topology.getNodes(role).isEmpty()) {
         throw new ConfigurationException(
             "[hosts] must list at least one " + role.getLabel() + " node");
       }
     }
-    for (int shard = 0; shard <= topology.getNodes(NodeRole.METERING).getLast().shard(); shard++) {
-      requiredNodes.addAll(settings.getMeteringReplicas(shard));
+    int lastJournalId = JournalIds.forReplica(topology.getNodes(NodeRole.METERING).getLast());
+    for (int journalId = JournalIds.DISPATCH; journalId <= lastJournalId; journalId++) {
+      if (topology.getReplicas(journalId).size() < ClusterSettings.MIN_VOTER_COUNT) {
+        throw new ConfigurationException(
+            "[hosts] must list at least "
+                + ClusterSettings.MIN_VOTER_COUNT
+                + " of "
+                + JournalIds.listPossibleReplicas(settings, journalId)
+                + ", but lists "
+                + topology.getReplicas(journalId));
+      }
     }
-    requiredNodes.removeIf(topology::contains);
-    if (!requiredNodes.isEmpty()) {
-      throw new ConfigurationException("[hosts] does not list " + requiredNodes);
-    }
+    topology.requireNodes(settings.getSettlers());
   }
 }

@@ -1,17 +1,20 @@
 package com.rubicell.configuration;
 
+import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 
 /**
  * Maps nodes to sites, hosts and ports. A node's three ports follow from its id and {@code
@@ -97,8 +100,49 @@ public final class Topology {
     return hostsByNode.keySet().stream().filter(node -> node.role() == role).toList();
   }
 
+  /** Returns the listed replicas of a journal, whether or not they vote. */
+  public List<NodeId> getReplicas(int journalId) {
+    return getPeers(
+        journalId == JournalIds.DISPATCH
+            ? NodeId.of(NodeRole.DISPATCH, 0)
+            : new NodeId(NodeRole.METERING, journalId - 1, 0));
+  }
+
+  /** Returns the listed nodes with the role and shard of {@code node}. */
+  public List<NodeId> getPeers(NodeId node) {
+    return List.copyOf(
+        hostsByNode
+            .subMap(
+                new NodeId(node.role(), node.shard(), 0),
+                new NodeId(node.role(), node.shard(), Integer.MAX_VALUE))
+            .keySet());
+  }
+
+  /**
+   * Returns a text that is equal in two topologies if they have the same replicas on the same
+   * hosts.
+   */
+  public String computeReplicaDigest() {
+    var checksum = new CRC32C();
+    hostsByNode.forEach(
+        (node, host) -> {
+          if (node.role().isReplica()) {
+            checksum.update((node + "=" + host + "\n").getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    return Long.toHexString(checksum.getValue());
+  }
+
   public boolean contains(NodeId node) {
     return hostsByNode.containsKey(node);
+  }
+
+  /** Throws {@link ConfigurationException} unless all {@code nodes} are listed. */
+  public void requireNodes(List<NodeId> nodes) {
+    List<NodeId> missingNodes = nodes.stream().filter(node -> !contains(node)).toList();
+    if (!missingNodes.isEmpty()) {
+      throw new ConfigurationException("[hosts] does not list " + missingNodes);
+    }
   }
 
   public String getHost(NodeId node) {

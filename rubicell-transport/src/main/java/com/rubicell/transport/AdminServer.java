@@ -27,12 +27,14 @@ import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,7 @@ final class AdminServer {
   private final Revocations revocations;
   private final PrometheusMeterRegistry meterRegistry;
   private final Supplier<NodeStatus> statusSource;
-  private final ResumeHandler resumeHandler;
+  private final Map<String, AdminCommand> commandsByRoute;
   private final boolean allowsFaultInjection;
   private @Nullable CompletableFuture<Boolean> readiness;
   private long readinessNanos;
@@ -70,11 +72,11 @@ final class AdminServer {
       Revocations revocations,
       PrometheusMeterRegistry meterRegistry,
       Supplier<NodeStatus> statusSource,
-      ResumeHandler resumeHandler,
+      Map<String, AdminCommand> commandsByRoute,
       boolean allowsFaultInjection) {
     this.environment = environment;
     this.tlsProvider = tlsProvider;
-    this.resumeHandler = resumeHandler;
+    this.commandsByRoute = commandsByRoute;
     this.revocations = revocations;
     this.meterRegistry = meterRegistry;
     this.statusSource = statusSource;
@@ -147,9 +149,11 @@ final class AdminServer {
           sendResponse(channel, HttpResponseStatus.OK, TEXT, meterRegistry.scrape());
       case "GET /healthz", "GET /status" -> sendStatus(channel, false);
       case "GET /readyz" -> sendStatus(channel, true);
-      case "PUT /resume" ->
-          resumeReplica(
-              channel, target.parameters().getOrDefault("reason", List.of("")).getFirst());
+      case String _ when commandsByRoute.containsKey(route) ->
+          runCommand(
+              channel,
+              commandsByRoute.get(route),
+              name -> target.parameters().getOrDefault(name, List.of("")).getFirst());
       case String _ when allowsFaultInjection && route.equals("PUT /faults") -> {
         environment.setFaults(InjectedFaults.parseQuery(target.parameters()));
         sendResponse(channel, HttpResponseStatus.OK, TEXT, "");
@@ -163,7 +167,8 @@ final class AdminServer {
     }
   }
 
-  private void resumeReplica(Channel channel, String reason) {
+  private void runCommand(Channel channel, AdminCommand command, UnaryOperator<String> parameters) {
+    String reason = parameters.apply("reason");
     if (reason.isBlank()) {
       sendResponse(
           channel, HttpResponseStatus.BAD_REQUEST, TEXT, "the query parameter reason is missing\n");
@@ -174,7 +179,7 @@ final class AdminServer {
             ? AccessRole.ADMINISTRATOR.getLabel()
             : Identity.fromCertificate(getCertificate(channel)).toString();
     CompletableFuture.supplyAsync(
-            () -> resumeHandler.handleResume(caller, reason), environment::execute)
+            () -> command.runCommand(caller, reason, parameters), environment::execute)
         .thenAcceptAsync(
             answer ->
                 sendResponse(
@@ -182,7 +187,13 @@ final class AdminServer {
                     HttpResponseStatus.OK,
                     "application/json",
                     MAPPER.<ObjectNode>valueToTree(answer) + "\n"),
-            channel.eventLoop());
+            channel.eventLoop())
+        .exceptionally(
+            failure -> {
+              sendResponse(
+                  channel, HttpResponseStatus.BAD_REQUEST, TEXT, failure.getCause() + "\n");
+              return null;
+            });
   }
 
   /** Asks the node thread, so that a node whose thread is blocked is reported as unhealthy. */

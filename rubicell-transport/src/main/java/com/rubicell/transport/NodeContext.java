@@ -101,7 +101,7 @@ public final class NodeContext implements AutoCloseable {
   private FileTime configurationTime;
   private volatile Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
   private volatile Supplier<Map<String, ?>> linkDetailsSource = Map::of;
-  private ResumeHandler resumeHandler = (_, _) -> Map.of("refusal", "it is not a replica");
+  private final Map<String, AdminCommand> adminCommands = new TreeMap<>();
 
   /**
    * {@code failureHandler} receives the first exception on the node thread, after which no task
@@ -220,7 +220,7 @@ public final class NodeContext implements AutoCloseable {
             revocations,
             meterRegistry,
             this::getStatus,
-            resumeHandler,
+            Map.copyOf(adminCommands),
             configuration.allowsFaultInjection());
     NettyTransport.listen(
         adminGroup, getListenAddress(topology.getAdminAddress(nodeId)), adminServer::acceptChannel);
@@ -314,9 +314,9 @@ public final class NodeContext implements AutoCloseable {
     linkAuthenticator.setDiskBlank(isDiskBlank);
   }
 
-  /** Must be called by the {@link RoleStarter}. */
-  public void setResumeHandler(ResumeHandler resumeHandler) {
-    this.resumeHandler = resumeHandler;
+  /** Serves {@code PUT path} on the admin port. Must be called by the {@link RoleStarter}. */
+  public void addAdminCommand(String path, AdminCommand command) {
+    adminCommands.put("PUT " + path, command);
   }
 
   /** Must be called on the node thread. */
@@ -326,6 +326,7 @@ public final class NodeContext implements AutoCloseable {
     details.put("version", Release.VERSION);
     details.put("commit", Release.COMMIT);
     details.put("format", FormatVersion.LATEST);
+    details.put("replica_hosts_digest", configuration.getTopology().computeReplicaDigest());
     details.put("node_thread", environment.getTaskMonitor().describeLoad());
     tlsProvider.ifPresent(
         tls -> {

@@ -140,6 +140,10 @@ final class PeerLinks {
     acceptListener = listener;
   }
 
+  Topology getTopology() {
+    return configuration.get().getTopology();
+  }
+
   void countDroppedMessage() {
     droppedFrames.increment();
   }

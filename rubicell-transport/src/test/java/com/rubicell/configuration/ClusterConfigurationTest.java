@@ -59,9 +59,9 @@ public class ClusterConfigurationTest {
       '#setting' | fault_injection = true | cluster.fault_injection is allowed only
       '#setting' | [archiv] | archiv is not a known table
       '#setting' | period_s = | line 3
-      metering-0-1 | gateway-1 | does not list [metering-0-1]
+      metering-0-1 | metering-1-1 | must list at least 2 of [metering-1-0, metering-1-1, metering-1-2]
       gateway-0 | api-0 | hosts.host.example: api-0 is listed twice
-      dispatch-2 | gateway-1 | 3 or 5 dispatch nodes
+      settler-0 | settler-1 | does not list [settler-0]
       "host.example" | host.example | hosts.host: a host name with dots must be in quotes
       host.example | host.example:7000 | without a port
       """)

@@ -366,11 +366,13 @@ class NodeContextTest {
     server =
         startNode(
             SERVER,
-            context ->
-                context
-                    .getEnvironment()
-                    .registerHandler(
-                        Echo.class, Set.of(NodeRole.GATEWAY), context.getEnvironment()::send));
+            context -> {
+              context.addAdminCommand("/resume", (_, _, _) -> Map.of());
+              context
+                  .getEnvironment()
+                  .registerHandler(
+                      Echo.class, Set.of(NodeRole.GATEWAY), context.getEnvironment()::send);
+            });
 
     assertEquals(403, sendRequest(administrator, "PUT", "/resume?reason=test").statusCode());
     assertFalse(isAnswered(peer, createHello(), new Echo(new byte[0])));

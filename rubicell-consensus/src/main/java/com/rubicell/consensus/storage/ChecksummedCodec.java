@@ -1,6 +1,7 @@
 package com.rubicell.consensus.storage;
 
 import com.rubicell.protocol.FormatException;
+import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.RecordCodec;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,13 +11,22 @@ import java.util.zip.CRC32C;
 
 /** Stores a record after its CRC-32C, its length and the storage format version. */
 final class ChecksummedCodec<T> {
-  private static final int FORMAT_VERSION = 1;
+
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
+  private final int formatVersion;
   private final RecordCodec<T> codec;
+  private final RecordCodec<T> firstCodec;
 
   ChecksummedCodec(Class<T> type) {
-    codec = RecordCodec.of(type);
+    this(type, FormatVersion.FIRST);
+  }
+
+  /** Writes {@code formatVersion}, and reads that and the first. */
+  ChecksummedCodec(Class<T> type, int formatVersion) {
+    this.formatVersion = formatVersion;
+    codec = RecordCodec.of(type, formatVersion);
+    firstCodec = RecordCodec.of(type, FormatVersion.FIRST);
   }
 
   static int computeChecksum(byte[] bytes, int offset, int length) {
@@ -32,7 +42,7 @@ final class ChecksummedCodec<T> {
   byte[] encode(T value) {
     byte[] bytes = new byte[PREFIX_BYTES + codec.computeSize(value)];
     ByteBuffer buffer =
-        wrapLittleEndian(bytes).putInt(0).putInt(bytes.length).putInt(FORMAT_VERSION);
+        wrapLittleEndian(bytes).putInt(0).putInt(bytes.length).putInt(formatVersion);
     codec.encode(value, buffer);
     buffer.putInt(0, computeChecksum(bytes, Integer.BYTES, bytes.length - Integer.BYTES));
     return bytes;
@@ -74,15 +84,17 @@ final class ChecksummedCodec<T> {
       return Optional.empty();
     }
     int version = buffer.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version != formatVersion && version != FormatVersion.FIRST) {
       throw new FormatException(
           "storage format version of "
               + fileName
               + " must be "
-              + FORMAT_VERSION
+              + (formatVersion == FormatVersion.FIRST ? "" : FormatVersion.FIRST + " or ")
+              + formatVersion
               + ", but was "
               + version);
     }
-    return Optional.of(codec.decode(buffer.limit(length)));
+    return Optional.of(
+        (version == formatVersion ? codec : firstCodec).decode(buffer.limit(length)));
   }
 }

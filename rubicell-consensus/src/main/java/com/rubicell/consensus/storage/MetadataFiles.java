@@ -18,7 +18,7 @@ final class MetadataFiles {
   private static final String METADATA_FILE = "metadata";
   private static final int SLOT_BYTES = 4096;
   private static final ChecksummedCodec<ReplicaMetadata> METADATA_CODEC =
-      new ChecksummedCodec<>(ReplicaMetadata.class);
+      new ChecksummedCodec<>(ReplicaMetadata.class, /* formatVersion= */ 6);
   private static final ChecksummedCodec<LogAnchor> ANCHOR_CODEC =
       new ChecksummedCodec<>(LogAnchor.class);
 

@@ -134,7 +134,7 @@ public final class ReplicaDirectory {
    * Reads the entries after the anchor, up to the first one that is torn, and removes what follows.
    * The time does not depend on the length of the log.
    */
-  static LoadedLog loadLog(Disk disk, String owner, int replicaCount) {
+  static LoadedLog loadLog(Disk disk, String owner, int listedReplicas) {
     ReplicaMetadata metadata =
         readMetadata(disk)
             .orElseGet(
@@ -142,7 +142,8 @@ public final class ReplicaDirectory {
                     new ReplicaMetadata(
                         owner,
                         0,
-                        new VoterState(0, VoterState.NO_VOTE, new long[replicaCount], true),
+                        VoterState.createFirst(
+                            0, /* blank= */ true, Membership.createUnknown(listedReplicas)),
                         MetadataFiles.readAnchor(disk)));
     if (!metadata.owner().equals(owner)) {
       throw new IllegalStateException(

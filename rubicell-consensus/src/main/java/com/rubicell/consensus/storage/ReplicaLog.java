@@ -23,6 +23,7 @@ public final class ReplicaLog {
   private final Disk disk;
   private final StorageOptions options;
   private final WriteQueue writeQueue;
+
   private final SegmentReader reader;
   private final SegmentReader scanReader;
 
@@ -50,6 +51,7 @@ public final class ReplicaLog {
   /**
    * Loads the log with blocking calls.
    *
+   * @param listedReplicas a bitmap of the replicas that an empty disk takes for voters at first
    * @param durabilityListener runs after each batch of writes
    */
   public ReplicaLog(
@@ -57,14 +59,15 @@ public final class ReplicaLog {
       Disk disk,
       StorageOptions options,
       String owner,
-      int replicaCount,
+      int listedReplicas,
       Runnable durabilityListener) {
     this.disk = disk;
+
     this.options = options;
     writeQueue = new WriteQueue(environment, disk, durabilityListener);
     reader = new SegmentReader(RangeReader.createForRepair(disk));
     scanReader = new SegmentReader(RangeReader.createForScan(disk));
-    ReplicaDirectory.LoadedLog loaded = ReplicaDirectory.loadLog(disk, owner, replicaCount);
+    ReplicaDirectory.LoadedLog loaded = ReplicaDirectory.loadLog(disk, owner, listedReplicas);
     segments = loaded.segments();
     tail = loaded.tail();
     metadata = loaded.metadata();

@@ -13,12 +13,13 @@ import java.util.List;
 public final class ReplicaSeeder {
   private final Disk disk;
   private final String owner;
-  private final int replicaCount;
+  private final int voters;
   private final int segmentBytes;
   private final SegmentWriter writer;
   private LogAnchor anchor = LogAnchor.EMPTY;
 
-  public ReplicaSeeder(Disk disk, String owner, int replicaCount, int segmentBytes) {
+  /** {@code voters} is a bitmap by replica index. */
+  public ReplicaSeeder(Disk disk, String owner, int voters, int segmentBytes) {
     if (MetadataFiles.readMetadata(disk).isPresent()
         || !SegmentFormat.FILE_NAME.listIndexes(disk).isEmpty()) {
       throw new IllegalStateException(
@@ -26,7 +27,7 @@ public final class ReplicaSeeder {
     }
     this.disk = disk;
     this.owner = owner;
-    this.replicaCount = replicaCount;
+    this.voters = voters;
     this.segmentBytes = segmentBytes;
     writer = new SegmentWriter(disk);
   }
@@ -78,8 +79,8 @@ public final class ReplicaSeeder {
     writer.flush();
     disk.syncDirectory();
     VoterState voterState =
-        new VoterState(
-            anchor.committed().term(), VoterState.NO_VOTE, new long[replicaCount], false);
+        VoterState.createFirst(
+            anchor.committed().term(), /* blank= */ false, Membership.createInitial(voters));
     MetadataFiles.writeMetadata(disk, new ReplicaMetadata(owner, 0, voterState, anchor));
     disk.syncDirectory();
   }

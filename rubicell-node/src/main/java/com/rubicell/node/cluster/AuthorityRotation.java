@@ -38,6 +38,22 @@ public record AuthorityRotation(ClusterDirectory cluster) {
     return Collections.min(steps);
   }
 
+  /** Returns false once the last step has been applied to every file, and before any rotation. */
+  public boolean isInProgress() throws IOException {
+    var directories = new ArrayList<>(listAuthorityDirectories());
+    for (Path directory : listCredentialsDirectories()) {
+      directories.add(directory);
+      directories.add(directory.resolve(CertificateAuthority.RENEWAL_DIRECTORY));
+    }
+    for (Path directory : directories) {
+      if (Files.exists(directory.resolve(Credentials.AUTHORITY_FILE))
+          && readCertificates(directory).size() > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Applies {@code step}, and updates the files of the nodes and of the stored clients. A
    * repetition only does the latter.

@@ -3,7 +3,7 @@ package com.rubicell.node.cluster;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.Topology;
-import com.rubicell.model.dispatch.ShardAddition;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
@@ -25,8 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Creates a cluster directory, and extends it when the topology gains nodes. */
 public final class ClusterInitializer {
@@ -80,8 +79,9 @@ public final class ClusterInitializer {
    * lacks one. Returns those nodes. The configuration is written last, so a call that fails can be
    * repeated.
    *
-   * <p>A journal is formatted only in a replica's first directory, or if the replica is one of
-   * {@code unusedReplicas}. Any other that moves gets an empty disk and recovers from its peers.
+   * <p>A journal is formatted only if it is new, or if the replica is one of {@code
+   * unusedReplicas}. Any other replica that is added or moves gets an empty disk and recovers from
+   * its peers.
    */
   public static List<NodeId> writeHostFiles(ClusterDirectory directory, List<NodeId> unusedReplicas)
       throws IOException {
@@ -106,6 +106,12 @@ public final class ClusterInitializer {
         returnsMajority(
             directory,
             movedNodes.stream().filter(node -> createdNodes.contains(node.toString())).toList());
+    Set<Integer> createdJournals =
+        createdNodes.stream()
+            .map(NodeId::parse)
+            .filter(node -> node.role().isReplica())
+            .map(JournalIds::forReplica)
+            .collect(Collectors.toSet());
     List<NodeId> newNodes = new ArrayList<>();
     for (NodeId node : nodes) {
       boolean isFirstDirectory = createdNodes.add(node.toString());
@@ -117,7 +123,10 @@ public final class ClusterInitializer {
             node,
             previous,
             signingKeys,
-            isFirstDirectory || unusedReplicas.contains(node));
+            isFirstDirectory || unusedReplicas.contains(node),
+            unusedReplicas.contains(node)
+                || (node.role().isReplica()
+                    && !createdJournals.contains(JournalIds.forReplica(node))));
         newNodes.add(node);
       } else if (movedNodes.contains(node)) {
         // While the node ran elsewhere, this certificate may have been revoked and its key rotated.
@@ -171,15 +180,12 @@ public final class ClusterInitializer {
    * directory.
    */
   static boolean returnsMajority(ClusterDirectory directory, List<NodeId> movedNodes) {
-    ClusterSettings settings = directory.configuration().getSettings();
     List<NodeId> returningReplicas =
         movedNodes.stream()
-            .filter(node -> isReplica(node) && hasCredentials(directory, node))
+            .filter(node -> node.role().isReplica() && hasCredentials(directory, node))
             .toList();
-    return Stream.concat(
-            Stream.of(settings.getDispatchReplicas()),
-            IntStream.range(0, ShardAddition.MAX_SHARD_COUNT)
-                .mapToObj(settings::getMeteringReplicas))
+    return returningReplicas.stream()
+        .map(directory.getTopology()::getPeers)
         .anyMatch(
             group -> 2 * group.stream().filter(returningReplicas::contains).count() > group.size());
   }
@@ -189,7 +195,8 @@ public final class ClusterInitializer {
       NodeId node,
       Optional<Topology> previous,
       NodeSigningKeys signingKeys,
-      boolean isNewMember)
+      boolean isNewMember,
+      boolean startsJournal)
       throws IOException {
     Path nodeDirectory = directory.getNodeDirectory(node);
     if (hasCredentials(directory, node) || (isNewMember && Files.exists(nodeDirectory))) {
@@ -206,7 +213,7 @@ public final class ClusterInitializer {
     Files.write(
         nodeDirectory.resolve(JvmOptions.FILE_NAME),
         JvmOptions.createOptions(node.role(), sharesFewCores));
-    if (isNewMember && isReplica(node)) {
+    if (startsJournal) {
       Replicas.format(
           directory.getDataDirectory(node), directory.configuration().getSettings(), node);
     }
@@ -233,10 +240,6 @@ public final class ClusterInitializer {
 
   private static boolean hasCredentials(ClusterDirectory directory, NodeId node) {
     return Files.exists(directory.getNodeDirectory(node).resolve(Credentials.AUTHORITY_FILE));
-  }
-
-  static boolean isReplica(NodeId node) {
-    return node.role() == NodeRole.DISPATCH || node.role() == NodeRole.METERING;
   }
 
   /**

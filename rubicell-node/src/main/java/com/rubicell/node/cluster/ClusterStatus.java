@@ -3,6 +3,7 @@ package com.rubicell.node.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.rubicell.client.operator.ApiClient;
+import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +44,11 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
    * handshakes of a new process can take seconds on a busy machine.
    */
   public static ClusterStatus fetchWithRetries(ClusterDirectory directory, ApiClient client) {
-    List<NodeId> nodes = directory.getTopology().getNodes();
+    return fetchWithRetries(directory, client, directory.getTopology().getNodes());
+  }
+
+  static ClusterStatus fetchWithRetries(
+      ClusterDirectory directory, ApiClient client, List<NodeId> nodes) {
     Map<NodeId, JsonNode> reports = fetchReports(directory, client, nodes, TIMEOUT);
     for (int i = 0; i < 2; i++) {
       List<NodeId> silentNodes =
@@ -114,6 +120,36 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
         .findFirst();
   }
 
+  /**
+   * Returns the voters of the journal of {@code replica}, as its leader or else its most advanced
+   * replica reports them. Without such a report, they are the listed replicas.
+   */
+  public List<NodeId> listVoters(NodeId replica) {
+    List<NodeId> group = listGroup(replica);
+    return findLeader(group)
+        .or(
+            () ->
+                group.stream()
+                    .filter(node -> getReport(node).has("voters"))
+                    .max(
+                        Comparator.comparingLong(
+                            node -> getReport(node).path("commit_index").asLong())))
+        .map(node -> getReport(node).path("voters"))
+        .filter(JsonNode::isArray)
+        .map(names -> names.valueStream().map(name -> NodeId.parse(name.asText())).toList())
+        .orElse(group);
+  }
+
+  /**
+   * Returns the running nodes whose {@code cluster.toml} has other replicas than {@code topology}.
+   */
+  public List<NodeId> listNodesWithOtherHosts(Topology topology) {
+    String digest = topology.computeReplicaDigest();
+    return reports.keySet().stream()
+        .filter(node -> !getReport(node).path("replica_hosts_digest").asText(digest).equals(digest))
+        .toList();
+  }
+
   public long getTerm(NodeId node) {
     return getReport(node).path("term").asLong();
   }
@@ -130,13 +166,13 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
    * end. A peer on an empty disk does not count.
    */
   public boolean lacksRecoveryQuorum(NodeId node) {
-    List<NodeId> group = listGroup(node);
+    List<NodeId> group = listVoters(node);
     return getReport(node).path("role").asText().equals("recovering")
         && group.stream()
                 .filter(peer -> !peer.equals(node) && !getReport(peer).isMissingNode())
                 .filter(peer -> !getReport(peer).path("empty_disk").asBoolean())
                 .count()
-            <= group.size() / 2;
+            < Math.ceilDiv(group.size(), 2);
   }
 
   private List<NodeId> listGroup(NodeId node) {
@@ -175,8 +211,9 @@ public record ClusterStatus(Map<NodeId, JsonNode> reports) {
         .values();
   }
 
-  private Optional<String> findGroupRisk(List<NodeId> group, List<NodeId> lostNodes) {
-    NodeRole role = group.getFirst().role();
+  private Optional<String> findGroupRisk(List<NodeId> listedNodes, List<NodeId> lostNodes) {
+    NodeRole role = listedNodes.getFirst().role();
+    List<NodeId> group = role.isReplica() ? listVoters(listedNodes.getFirst()) : listedNodes;
     List<NodeId> lostMembers = group.stream().filter(lostNodes::contains).toList();
     List<JsonNode> lostReports = lostMembers.stream().map(this::getReport).toList();
     // A slow peer cannot take over the work of a node that is not slow.

@@ -24,12 +24,31 @@ public final class ConfigurationChecks {
   /** Validates the topology of a new cluster. An update only warns, since a site may be lost. */
   static void checkNewCluster(ClusterConfiguration configuration) {
     checkRoleTables(configuration);
+    ClusterSettings settings = configuration.getSettings();
+    if (settings.dispatchReplicaCount() != 3 && settings.dispatchReplicaCount() != 5) {
+      throw new ConfigurationException(
+          "[hosts] must list 3 or 5 dispatch nodes, but lists " + settings.dispatchReplicaCount());
+    }
+    configuration.getTopology().requireNodes(settings.getDispatchReplicas());
+    requireWholeShards(configuration, 0);
     List<String> risks = SiteChecks.listRisks(configuration);
     if (!risks.isEmpty()) {
       throw new ConfigurationException(
           "the cluster must survive the loss of any one of its [sites]:\n  "
               + String.join("\n  ", risks));
     }
+  }
+
+  /** A new shard starts with all its replicas as voters. */
+  private static void requireWholeShards(ClusterConfiguration configuration, int firstNewShard) {
+    Topology topology = configuration.getTopology();
+    for (int shard = firstNewShard; shard <= getLastShard(topology); shard++) {
+      topology.requireNodes(configuration.getSettings().getMeteringReplicas(shard));
+    }
+  }
+
+  private static int getLastShard(Topology topology) {
+    return topology.getNodes(NodeRole.METERING).getLast().shard();
   }
 
   /** Validates the tables that only some roles read. */
@@ -43,8 +62,10 @@ public final class ConfigurationChecks {
   /** Validates an edited configuration against the host files that were last written. */
   public static void checkUpdate(ClusterDirectory directory) throws IOException {
     checkRoleTables(directory.configuration());
-    Map<String, Object> previousValues =
-        listFixedSettings(directory.findAppliedConfiguration().orElse(directory.configuration()));
+    ClusterConfiguration previous =
+        directory.findAppliedConfiguration().orElse(directory.configuration());
+    requireWholeShards(directory.configuration(), getLastShard(previous.getTopology()) + 1);
+    Map<String, Object> previousValues = listFixedSettings(previous);
     listFixedSettings(directory.configuration())
         .forEach(
             (name, value) -> {
@@ -102,7 +123,6 @@ public final class ConfigurationChecks {
                 "cluster.close_grace_s", settings.closeGraceSeconds(),
                 "cluster.assessment_window_s", settings.assessmentWindowSeconds(),
                 "cluster.settlement_start", settings.settlementStartSecond(),
-                "the number of dispatch nodes", settings.dispatchReplicaCount(),
                 "the number of settlers", settings.settlerCount()));
     values.put("cluster.epoch_first_seals", configuration.getEpochFirstSeals());
     return values;

@@ -1,10 +1,12 @@
 package com.rubicell.node.cluster;
 
+import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.configuration.Topology;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.security.AccessRole;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,11 +34,13 @@ public record JournalChanges(List<NodeId> unusedReplicas, List<String> warnings)
         directory.findAppliedConfiguration().map(ClusterConfiguration::getTopology).orElse(current);
     var unusedReplicas = new ArrayList<NodeId>();
     var warnings = new ArrayList<String>();
-    for (List<NodeId> group : ClusterStatus.groupPeers(previous.getNodes())) {
+    for (List<NodeId> previousGroup : ClusterStatus.groupPeers(previous.getNodes())) {
+      List<NodeId> keptNodes = previousGroup.stream().filter(current::contains).toList();
+      List<NodeId> group = keptNodes.isEmpty() ? previousGroup : keptNodes;
       NodeId first = group.getFirst();
       List<NodeId> movedNodes =
           group.stream().filter(node -> !hasSameHost(previous, current, node)).toList();
-      if (!ClusterInitializer.isReplica(first) || movedNodes.size() <= group.size() / 2) {
+      if (!first.role().isReplica() || movedNodes.size() <= group.size() / 2) {
         continue;
       }
       int initialCount = directory.configuration().getSettings().meteringShardCount();
@@ -59,14 +63,49 @@ public record JournalChanges(List<NodeId> unusedReplicas, List<String> warnings)
                 + " cluster has never run");
       } else {
         throw new ConfigurationException(
-            "[hosts] must keep the replicas of shard "
-                + first.shard()
+            "[hosts] must keep the replicas of "
+                + (first.role() == NodeRole.DISPATCH
+                    ? "the dispatch journal"
+                    : "shard " + first.shard())
                 + (shardCount.isPresent()
                     ? ", which is in service"
                     : ", because no api node confirms that it is not in service"));
       }
     }
     return new JournalChanges(unusedReplicas, warnings);
+  }
+
+  /**
+   * Throws {@link ConfigurationException} if the edit deletes a replica that its running peers
+   * count as a voter. A stopped cluster cannot tell, and may be about to be restored with fewer
+   * replicas.
+   */
+  public static void requireVotersKept(ClusterDirectory directory) throws IOException {
+    Topology current = directory.getTopology();
+    List<NodeId> deletedReplicas =
+        directory.findAppliedConfiguration().stream()
+            .flatMap(previous -> previous.getTopology().getNodes().stream())
+            .filter(node -> node.role().isReplica() && !current.contains(node))
+            .toList();
+    List<NodeId> peers =
+        deletedReplicas.stream()
+            .flatMap(node -> current.getPeers(node).stream())
+            .distinct()
+            .toList();
+    if (peers.isEmpty()) {
+      return;
+    }
+    try (ApiClient client = directory.createApiClient(AccessRole.VIEWER)) {
+      ClusterStatus status = ClusterStatus.fetchWithRetries(directory, client, peers);
+      List<NodeId> voters =
+          deletedReplicas.stream().filter(node -> status.listVoters(node).contains(node)).toList();
+      if (!voters.isEmpty()) {
+        throw new ConfigurationException(
+            "[hosts] must keep the voters "
+                + voters
+                + "; run 'rubicell cluster remove-voter' for them first");
+      }
+    }
   }
 
   static boolean hasSameHost(Topology previous, Topology current, NodeId node) {

@@ -359,8 +359,7 @@ public final class ClusterRestorer {
   }
 
   private boolean intersectsEveryMajority(RecoveredJournal journal) {
-    return journal.intersectsEveryMajority(
-        JournalIds.getReplicas(settings, journal.getJournalId()).size(), previousEpoch);
+    return journal.intersectsEveryMajority(previousEpoch);
   }
 
   private RestoreReport.Journal checkGaps(RestoreReport.Journal report) throws IOException {

@@ -2,6 +2,7 @@ package com.rubicell.node.restore;
 
 import com.rubicell.attestation.Receipt;
 import com.rubicell.consensus.storage.EntryBoundary;
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.consensus.storage.Snapshot;
 import com.rubicell.consensus.storage.SnapshotFiles;
 import com.rubicell.journal.Entry;
@@ -285,10 +286,10 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   }
 
   /**
-   * Returns whether the replicas of {@code epoch} include a member of every majority. If none of
-   * them has the signed end, they are old copies.
+   * Returns whether the replicas of {@code epoch} include a member of every majority of the newest
+   * voters that they know. If none of them has the signed end, they are old copies.
    */
-  boolean intersectsEveryMajority(int replicaCount, int epoch) {
+  boolean intersectsEveryMajority(int epoch) {
     List<SurvivingReplica> voters =
         replicas.stream()
             .filter(
@@ -297,8 +298,12 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
                         && replica.hasRun()
                         && !replica.log().getMetadata().voterState().blank())
             .toList();
-    return voters.stream().map(SurvivingReplica::node).distinct().count()
-            >= replicaCount - replicaCount / 2
+    int survivors = Membership.createBitmap(voters.stream().map(SurvivingReplica::node).toList());
+    return voters.stream()
+            .map(replica -> replica.log().getMetadata().voterState().membership())
+            .reduce((first, second) -> second.isNewerThan(first) ? second : first)
+            .filter(membership -> membership.intersectsEveryMajority(survivors))
+            .isPresent()
         && voters.stream()
             .anyMatch(replica -> replica.log().getLastBoundary().index() >= signedEnd.index())
         && gapByLastIndex.higherEntry(getLastIndex()) == null;

@@ -3,7 +3,6 @@ package com.rubicell.node.restore;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.storage.ReplicaSeeder;
-import com.rubicell.journal.JournalIds;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.storage.FileDisk;
 import com.rubicell.node.storage.Replicas;
@@ -66,11 +65,12 @@ final class StagingArea implements AutoCloseable {
 
   List<ReplicaSeeder> createSeeders(int journalId) {
     ClusterSettings settings = cluster.configuration().getSettings();
-    return JournalIds.getReplicas(settings, journalId).stream()
+    List<NodeId> voters = cluster.getTopology().getReplicas(journalId);
+    return voters.stream()
         .map(
             node ->
                 JournalReplica.createSeeder(
-                    Replicas.openDisk(getStagingDirectory(node)), settings, node))
+                    Replicas.openDisk(getStagingDirectory(node)), settings, node, voters))
         .toList();
   }
 

@@ -2,7 +2,6 @@ package com.rubicell.node.restore;
 
 import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.StoredLog;
-import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.storage.FileDisk;
@@ -38,7 +37,7 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
       ClusterDirectory cluster, int journalId, Consumer<String> ignoredDisks) throws IOException {
     ClusterSettings settings = cluster.configuration().getSettings();
     var replicas = new ArrayList<SurvivingReplica>();
-    for (NodeId node : JournalIds.getReplicas(settings, journalId)) {
+    for (NodeId node : cluster.getTopology().getReplicas(journalId)) {
       SurvivingReplica replica =
           openReplica(cluster, node, cluster.getDataDirectory(node), ignoredDisks).orElse(null);
       if (replica != null && !replica.isOutputOfInterruptedRestore(cluster)) {

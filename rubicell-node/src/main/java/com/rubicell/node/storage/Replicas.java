@@ -6,6 +6,7 @@ import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.ReplicaRole;
 import com.rubicell.consensus.ReplicaStatus;
 import com.rubicell.consensus.ResumeResult;
+import com.rubicell.consensus.VoterChange;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** Creates and opens journal replicas on real disks. */
 public final class Replicas {
@@ -93,8 +95,11 @@ public final class Replicas {
     // Runs once the caller has started the replica, and before the node accepts a link.
     environment.execute(blankStateReporter);
     environment.scheduleRepeating(METRICS_INTERVAL_NANOS, blankStateReporter);
-    context.setResumeHandler(
-        (caller, reason) -> {
+    context.addAdminCommand(
+        "/voter", (caller, reason, parameters) -> changeVoter(replica, caller, reason, parameters));
+    context.addAdminCommand(
+        "/resume",
+        (caller, reason, _) -> {
           ResumeResult result = replica.resumeFromDisk(caller, reason);
           return result.refusal().isPresent()
               ? Map.of("refusal", result.refusal().get())
@@ -110,12 +115,31 @@ public final class Replicas {
     return replica;
   }
 
+  private static Map<String, Object> changeVoter(
+      JournalReplica replica, String caller, String reason, UnaryOperator<String> parameters) {
+    String votes = parameters.apply("votes");
+    if (!votes.equals("true") && !votes.equals("false")) {
+      throw new IllegalArgumentException("votes must be true or false, but was '" + votes + "'");
+    }
+    NodeId node = NodeId.parse(parameters.apply("replica"));
+    return switch (replica.changeVoter(node, votes.equals("true"), caller, reason)) {
+      case VoterChange.Completed _ -> Map.of("voters", listVoterNames(replica.getStatus()));
+      case VoterChange.Pending pending -> Map.of("pending", pending.cause());
+      case VoterChange.Refused refused -> Map.of("refusal", refused.cause());
+    };
+  }
+
+  private static List<String> listVoterNames(ReplicaStatus status) {
+    return status.voters().stream().map(NodeId::toString).toList();
+  }
+
   /** Returns the node status of a replica. */
   public static NodeStatus describeStatus(ReplicaStatus status) {
     Map<String, Object> details = new TreeMap<>();
     details.put("role", status.role().name().toLowerCase(Locale.ROOT));
     status.leader().ifPresent(leader -> details.put("leader", leader.toString()));
     STATUS_FIELDS.forEach((name, field) -> details.put(name, field.applyAsLong(status)));
+    details.put("voters", listVoterNames(status));
     details.put("lagging", status.isLagging());
     details.put("disk_low", status.isDiskLow());
     details.put("disk_exhausted", status.isDiskExhausted());
@@ -151,6 +175,8 @@ public final class Replicas {
     STATUS_FIELDS.forEach((name, field) -> fields.put(name, field::applyAsLong));
     fields.put("is_leader", status -> status.role() == ReplicaRole.LEADER ? 1 : 0);
     fields.put("is_recovering", status -> status.role() == ReplicaRole.RECOVERING ? 1 : 0);
+    fields.put("is_voter", status -> status.voters().contains(environment.getNodeId()) ? 1 : 0);
+    fields.put("voters", status -> status.voters().size());
     fields.put("is_lagging", status -> status.isLagging() ? 1 : 0);
     fields.put("has_leader", status -> status.leader().isPresent() ? 1 : 0);
     fields.put("clock_offset_seconds", _ -> replica.getClockOffsetMillis() / 1000.0);

@@ -29,10 +29,12 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterInitializerTest {
@@ -136,6 +138,50 @@ class ClusterInitializerTest {
     for (NodeId replica : listAddedReplicas()) {
       assertTrue(Files.exists(cluster.getDataDirectory(replica)));
     }
+  }
+
+  @Test
+  void givesAReplicaThatJoinsAJournalAnEmptyDisk() throws IOException {
+    NodeId added = NodeId.parse("dispatch-5");
+
+    assignHost("127.0.0.2", added);
+    ConfigurationChecks.checkUpdate(cluster);
+    ClusterInitializer.writeHostFiles(cluster, List.of());
+
+    assertTrue(Files.exists(cluster.getNodeDirectory(added)));
+    assertFalse(Files.exists(cluster.getDataDirectory(added)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dispatch-4, '', 3 or 5 dispatch nodes",
+    "dispatch-0, dispatch-1, does not list [dispatch-0",
+    "metering-0-1, '', does not list [metering-0-1]"
+  })
+  void refusesANewClusterWithoutAllReplicas(String first, String second, String expectedText) {
+    assignHost(
+        "",
+        Stream.of(first, second)
+            .filter(name -> !name.isEmpty())
+            .map(NodeId::parse)
+            .toArray(NodeId[]::new));
+
+    var error =
+        assertThrows(
+            ConfigurationException.class,
+            () -> ConfigurationChecks.checkNewCluster(cluster.configuration()));
+
+    assertTrue(error.getMessage().contains(expectedText), error.getMessage());
+  }
+
+  @Test
+  void refusesANewShardWithTwoReplicas() {
+    assignHost("127.0.0.2", NodeId.parse("metering-1-0"), NodeId.parse("metering-1-2"));
+
+    assertEquals(
+        "[hosts] does not list [metering-1-1]",
+        assertThrows(ConfigurationException.class, () -> ConfigurationChecks.checkUpdate(cluster))
+            .getMessage());
   }
 
   @Test

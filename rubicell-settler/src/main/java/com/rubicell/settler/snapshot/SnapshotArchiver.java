@@ -78,7 +78,7 @@ public final class SnapshotArchiver {
 
   private void archiveSnapshotIfDue(long sealNumber, int journalId, Path file)
       throws IOException, InterruptedException {
-    for (NodeId replica : JournalIds.getReplicas(settings, journalId)) {
+    for (NodeId replica : client.listReplicas(JournalIds.getReplicas(settings, journalId))) {
       Optional<Response> firstChunk =
           client.fetchChunk(replica, 0).filter(chunk -> chunk.snapshotIndex() > 0);
       if (firstChunk.isEmpty()) {

@@ -8,6 +8,7 @@ import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,10 @@ public final class SnapshotClient {
         Response.class, Set.of(NodeRole.DISPATCH, NodeRole.METERING), this::handleResponse);
     environment.registerHandler(
         IntervalFileResponse.class, Set.of(NodeRole.METERING), this::handleResponse);
+  }
+
+  List<NodeId> listReplicas(List<NodeId> settingsReplicas) {
+    return environment.listReplicas(settingsReplicas);
   }
 
   /** Returns empty if {@code replica} does not answer. */

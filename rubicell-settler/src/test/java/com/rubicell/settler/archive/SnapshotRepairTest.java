@@ -100,6 +100,9 @@ class SnapshotRepairTest {
               switch (method.getName()) {
                 case "registerHandler" ->
                     handlerByType.put(arguments[0], (MessageHandler<Message>) arguments[2]);
+                case "listReplicas" -> {
+                  return arguments[0];
+                }
                 case "execute" -> ((Runnable) arguments[0]).run();
                 case "send" ->
                     handlerByType

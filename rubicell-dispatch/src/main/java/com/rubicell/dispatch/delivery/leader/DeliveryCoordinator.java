@@ -58,7 +58,7 @@ public final class DeliveryCoordinator {
     this.host = host;
     this.ledger = new DeliveryLedger(host);
     this.barrier = new AcknowledgementBarrier(environment, settings, feedState);
-    this.lookups = new BatteryLookupServer(environment, settings, journal, host, feedState);
+    this.lookups = new BatteryLookupServer(environment, journal, host, feedState);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
     environment.registerHandler(BarrierReport.class, sources, barrier::handleReport);
     environment.registerHandler(GrantRequest.class, sources, this::handleGrantRequest);

@@ -69,13 +69,10 @@ final class Device {
   }
 
   /**
-   * Prefetches the sessions from {@code firstSlot} on, since a hub usually reports them in order.
+   * Prefetches the first {@code count} of {@code slots}, which have sessions, for confirmations.
    */
-  void prefetchSlots(int firstSlot) {
-    SessionPrefetcher.prefetchSessions(
-        sessions,
-        Math.min(SessionPrefetcher.BATCH_SESSION_COUNT, sessions.length - firstSlot),
-        position -> firstSlot + position);
+  void prefetchForAnswers(int[] slots, int count) {
+    SessionPrefetcher.prefetchForAnswers(sessions, slots, count);
   }
 
   private boolean isAttaching(int slot) {

@@ -55,6 +55,9 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
 
   private static final int MAX_HUB_UNSENT_BYTES = 16 * 1024 * 1024;
 
+  /** About the size of a status and a reading, or of a setpoint. */
+  private static final int USUAL_BYTES_PER_BATTERY = 80;
+
   final int id;
 
   // Owned by WriteScheduler.
@@ -287,7 +290,7 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
     if (System.currentTimeMillis() / 1000 >= certificateExpirySecond) {
       checkCertificate();
     }
-    trimBuffers();
+    trimBuffers(getBatteryCount() * USUAL_BYTES_PER_BATTERY);
     responder.checkBlocked(nowMillis);
     long timeoutMillis =
         request == null || device == null

@@ -1,7 +1,6 @@
 package com.rubicell.gateway;
 
 import com.rubicell.gateway.delivery.BatterySession;
-import com.rubicell.gateway.delivery.SessionPrefetcher;
 import com.rubicell.metering.ReadingColumns;
 import com.rubicell.model.battery.ConfirmationResult;
 import com.rubicell.model.battery.PayloadDecoder;
@@ -33,6 +32,8 @@ final class ReportProcessor implements ReportHandler {
   /** Each has its battery number, as in {@link Device#findSessionByNumber}, for its index. */
   private final ReadingColumns readings = new ReadingColumns();
 
+  private final ConfirmationBatch confirmations = new ConfirmationBatch();
+
   ReportProcessor(Gateway gateway) {
     this.gateway = gateway;
   }
@@ -48,7 +49,7 @@ final class ReportProcessor implements ReportHandler {
     source = connection;
     readings.clear();
     try {
-      PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
+      decodeReports(topic, bytes, offset, length);
     } catch (FormatException e) {
       connection.responder.rejectInvalidMessage(
           packetId,
@@ -79,9 +80,8 @@ final class ReportProcessor implements ReportHandler {
       int stateOfChargeWattHours,
       StatusExtension extension) {
     workCount++;
-    if (slot % SessionPrefetcher.BATCH_SESSION_COUNT == 0 && getSource().getDevice().isHub) {
-      getSource().getDevice().prefetchSlots(slot);
-    }
+    recordConfirmations();
+
     BatterySession session = findSession(slot);
     getSource().acceptsBatchedAcknowledgements = extension.acceptsBatchedAcknowledgements();
     if (extension.checksReasonCodes()) {
@@ -138,10 +138,10 @@ final class ReportProcessor implements ReportHandler {
       long setpointIndex,
       long deadlineUptimeMillis,
       ConfirmationResult result) {
-    BatterySession session = findSession(slot);
-    if (session != null) {
-      gateway.delivery.recordConfirmation(
-          session, bootId, setpointIndex, deadlineUptimeMillis, result);
+    if (findSession(slot) != null
+        && confirmations.addConfirmation(
+            slot, bootId, setpointIndex, deadlineUptimeMillis, result)) {
+      recordConfirmations();
     }
   }
 
@@ -161,12 +161,29 @@ final class ReportProcessor implements ReportHandler {
   @Override
   public void handleAttach(int slot, String batteryId) {
     workCount += ATTACHMENT_WORK;
+    recordConfirmations();
     requireHub("attach").requestAttachment(slot, batteryId);
   }
 
   @Override
   public void handleDetach(int slot) {
+    recordConfirmations();
     requireHub("detach").detachSlot(slot);
+  }
+
+  private void decodeReports(Topic topic, byte[] bytes, int offset, int length) {
+    try {
+      PayloadDecoder.decodeReports(topic.format(), bytes, offset, length, this);
+    } finally {
+      recordConfirmations();
+    }
+  }
+
+  /** Call it before any other record that changes a session, so that their order is kept. */
+  private void recordConfirmations() {
+    if (!confirmations.isEmpty()) {
+      confirmations.recordConfirmations(getSource().getDevice(), gateway.delivery);
+    }
   }
 
   private @Nullable BatterySession findSession(int slot) {

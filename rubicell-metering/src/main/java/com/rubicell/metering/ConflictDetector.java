@@ -25,7 +25,9 @@ final class ConflictDetector {
 
   /** Records a committed live reading, and returns whether it is the battery's newest. */
   boolean recordReading(int batteryIndex, long second) {
-    newestSeconds = IntArrays.grow(newestSeconds, batteryIndex + 1);
+    if (batteryIndex >= newestSeconds.length) {
+      newestSeconds = IntArrays.grow(newestSeconds, batteryIndex + 1);
+    }
     boolean isNewest = second > Integer.toUnsignedLong(newestSeconds[batteryIndex]);
     if (isNewest) {
       newestSeconds[batteryIndex] = (int) second;

@@ -195,12 +195,13 @@ public abstract class MqttConnection implements ByteStream.Receiver {
     outputLength = 0;
   }
 
-  /** Frees the memory that earlier large packets needed. */
-  protected final void trimBuffers() {
-    if (inputLength == 0) {
+  /** Frees each buffer that earlier packets have made larger than {@code usualBytes} need. */
+  protected final void trimBuffers(int usualBytes) {
+    if (inputLength == 0 && input.length > 2 * usualBytes) {
       input = NO_BYTES;
     }
-    if (output.length > 8 * MIN_OUTPUT_CAPACITY && outputLength <= MIN_OUTPUT_CAPACITY) {
+    if (output.length > 8 * MIN_OUTPUT_CAPACITY + 2 * usualBytes
+        && outputLength <= MIN_OUTPUT_CAPACITY) {
       output = Arrays.copyOf(output, MIN_OUTPUT_CAPACITY);
     }
   }

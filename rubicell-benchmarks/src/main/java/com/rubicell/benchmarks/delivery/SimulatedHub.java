@@ -2,7 +2,6 @@ package com.rubicell.benchmarks.delivery;
 
 import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.gateway.delivery.GatewayDelivery;
-import com.rubicell.gateway.delivery.SessionPrefetcher;
 import com.rubicell.loadtest.field.LinkModel;
 import com.rubicell.model.battery.BatteryState;
 import com.rubicell.model.battery.ConfirmationResult;
@@ -237,13 +236,6 @@ final class SimulatedHub {
             gateway.writeDeferred(this);
           }
           for (int slot = 0; slot < sessions.length; slot++) {
-            if (slot % SessionPrefetcher.BATCH_SESSION_COUNT == 0) {
-              int firstSlot = slot;
-              SessionPrefetcher.prefetchSessions(
-                  sessions,
-                  Math.min(SessionPrefetcher.BATCH_SESSION_COUNT, sessions.length - slot),
-                  index -> firstSlot + index);
-            }
             delivery.recordStatus(
                 sessions[slot], BOOT_ID, uptimeMillis, chargeWattHours[slot], extension);
           }

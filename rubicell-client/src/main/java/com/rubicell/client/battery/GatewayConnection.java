@@ -186,7 +186,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       refusedSlots.clear();
       unnamedSlots.clear();
       Arrays.stream(slots).forEach(this::requestAttachment);
-      trimBuffers();
+      trimBuffers(/* usualBytes= */ 0);
     } else if (getExcessRoundTripMillis() > 0
         && ageSeconds >= 4
         && Integer.bitCount(ageSeconds) == 1) {
@@ -351,7 +351,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     }
     if (store.countSendableBacklog(selectBacklogSlots()) == 0) {
       flushReports();
-      trimBuffers();
+      trimBuffers(/* usualBytes= */ 0);
     }
   }
 

@@ -11,7 +11,6 @@ import com.rubicell.dispatch.delivery.message.BatteryLease;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
-import org.jspecify.annotations.Nullable;
 
 /** One battery's attachment to a gateway. */
 public final class BatterySession {
@@ -27,7 +26,10 @@ public final class BatterySession {
   final BatteryLink link = new BatteryLink();
   final ResponseMonitor monitor;
   final IdentityMonitor identity;
-  final @Nullable WriteGroup group;
+  final WriteGroup group;
+
+  /** The index in {@link #group}. */
+  final int position;
 
   boolean isAttached = true;
   boolean isQueued;
@@ -64,8 +66,7 @@ public final class BatterySession {
 
   long readingMillis = NO_TIME;
 
-  BatterySession(
-      BatteryEnrolment enrolment, int handle, GatewayRegion region, @Nullable WriteGroup group) {
+  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region, WriteGroup group) {
     this.group = group;
     this.enrolment = enrolment;
     this.handle = handle;
@@ -76,6 +77,7 @@ public final class BatterySession {
     this.monitor = evidence.monitor();
     this.state = new SetpointState(region, row);
     this.identity = evidence.identity();
+    position = group.addMember(this);
   }
 
   public BatteryEnrolment getEnrolment() {

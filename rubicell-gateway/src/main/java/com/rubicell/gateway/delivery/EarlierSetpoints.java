@@ -1,6 +1,5 @@
 package com.rubicell.gateway.delivery;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
@@ -10,13 +9,21 @@ import java.util.Arrays;
  * or a continuation. Neither command has an answer, and either may be lost.
  */
 final class EarlierSetpoints {
+  /** Enough for most bursts. An array that is allocated later does not lie beside its session. */
+  private static final int INITIAL_CAPACITY = 3;
+
   /** The index of each replaced setpoint, and the negated index of each unconfirmed one. */
-  private long[] values = LongArrays.EMPTY_ARRAY;
+  private long[] values = new long[INITIAL_CAPACITY];
 
   private int count;
 
   int getCount() {
     return count;
+  }
+
+  /** See {@link SessionPrefetcher}. */
+  long prefetchValues() {
+    return values[0];
   }
 
   boolean hasUnconfirmed() {

@@ -42,7 +42,7 @@ final class FanOutScheduler {
   /** Includes each region whose queue has rows. */
   private final BitSet waitingRegionIndexes = new BitSet();
 
-  private final int[] readyPositions = new int[SessionPrefetcher.BATCH_SESSION_COUNT];
+  private final int[] readyPositions = new int[2 * Long.SIZE];
   private boolean isSliceScheduled;
   private boolean isPollScheduled;
 
@@ -213,7 +213,7 @@ final class FanOutScheduler {
     boolean isDeferred = !region.queue.hasRows(/* isDeferred= */ false);
     while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
       int row = region.queue.pollRow(isDeferred);
-      if (serveRow(region.table.sessions[row], nowMillis)) {
+      if (serveRow(region.table.findSession(row), nowMillis)) {
         region.queue.recordTimeSlice();
       }
       serveGroup(region.table.groups[row], nowMillis);
@@ -222,28 +222,29 @@ final class FanOutScheduler {
 
   /** Serves ahead of their regions' time slices the queued batteries that share a write. */
   private void serveGroup(@Nullable WriteGroup group, long nowMillis) {
-    if (group == null) {
+    if (group == null || !group.isShared()) {
       return;
     }
-    BitSet positions = group.queuedPositions;
-    for (int position = positions.nextSetBit(0); position >= 0; ) {
-      int count = 0;
-      for (;
-          position >= 0 && count < readyPositions.length;
-          position = positions.nextSetBit(position + 1)) {
+    int count = 0;
+    for (int index = 0; index < group.queuedWords.length; index++) {
+      for (long word = group.queuedWords[index]; word != 0; word &= word - 1) {
+        int position = index * Long.SIZE + Long.numberOfTrailingZeros(word);
         GatewayRegion region = group.getRegion(position);
         int row = group.getRow(position);
         if (!region.queue.containsRow(row)) {
-          positions.clear(position);
+          group.clearQueued(position);
         } else if (region.queue.isReady(row) && !region.pause.isPaused()) {
-          positions.clear(position);
+          group.clearQueued(position);
           region.queue.removeRow(row);
           readyPositions[count++] = position;
         }
       }
-      SessionPrefetcher.prefetchSessions(group.sessions, count, index -> readyPositions[index]);
-      for (int index = 0; index < count; index++) {
-        serveRow(group.sessions[readyPositions[index]], nowMillis);
+      if (count >= Long.SIZE / 2 || index == group.queuedWords.length - 1) {
+        SessionPrefetcher.prefetchForCommands(group.sessions, readyPositions, count);
+        for (int ready = 0; ready < count; ready++) {
+          serveRow(group.sessions[readyPositions[ready]], nowMillis);
+        }
+        count = 0;
       }
     }
   }

@@ -15,8 +15,6 @@ import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's end of the protocol with the dispatch replicas. It decides what to send to each
@@ -48,14 +45,14 @@ public final class GatewayDelivery implements EnrolmentView {
   private final long incarnation;
   private final GatewayClock clock;
   private final List<GatewayRegion> regions = new ArrayList<>();
-  private final Int2ObjectMap<WriteGroup> writeGroups = new Int2ObjectOpenHashMap<>();
+  private final SessionDirectory sessions = new SessionDirectory();
+  private final Attempts attempts = new Attempts();
   private final BarrierReporter barrierReporter;
   private final SessionExaminer examiner;
   private final GatewayReporter reporter;
   private final SetpointSender sender;
   private final BatteryLookupClient lookupClient;
   private final FormerLeaseRevoker revoker;
-  private final Int2ObjectMap<BatterySession> sessionsByBattery = new Int2ObjectOpenHashMap<>();
 
   private long appliedIndex;
   private long feedId = -1;
@@ -86,7 +83,7 @@ public final class GatewayDelivery implements EnrolmentView {
     lookupClient = new BatteryLookupClient(environment, clock, leaderTracker);
     revoker =
         new FormerLeaseRevoker(
-            environment, settings, clock, sink, gatewaySource, this::findSession);
+            environment, settings, clock, sink, gatewaySource, sessions::findSession);
     environment.registerHandler(GatewayUpdate.class, Set.of(NodeRole.DISPATCH), this::handleUpdate);
     environment.registerHandler(
         InstructionAnnouncement.class,
@@ -149,7 +146,7 @@ public final class GatewayDelivery implements EnrolmentView {
 
   /** Records that another device appears to have the identity of a battery, if it has a session. */
   public void recordIdentityConflict(int batteryIndex) {
-    BatterySession session = findSession(batteryIndex);
+    BatterySession session = sessions.findSession(batteryIndex);
     if (session != null) {
       session.identity.recordConflict(clock.getNowMillis());
     }
@@ -157,7 +154,7 @@ public final class GatewayDelivery implements EnrolmentView {
 
   /** Records that a recent reading of a battery was refused because it exceeds the rating. */
   public void recordExcessiveReading(int batteryIndex) {
-    BatterySession session = findSession(batteryIndex);
+    BatterySession session = sessions.findSession(batteryIndex);
     if (session != null) {
       session.excessiveReadingCount++;
     }
@@ -193,16 +190,14 @@ public final class GatewayDelivery implements EnrolmentView {
   public BatterySession attach(BatteryEnrolment enrolment, int handle) {
     int batteryIndex = enrolment.batteryIndex();
     closeSession(batteryIndex, "the battery connected again");
-    int groupNumber = sink.getWriteGroup(handle);
+
     BatterySession session =
         new BatterySession(
             enrolment,
             handle,
             getRegion(enrolment.regionIndex()),
-            groupNumber == BatterySink.NO_WRITE_GROUP
-                ? null
-                : writeGroups.computeIfAbsent(groupNumber, WriteGroup::new));
-    sessionsByBattery.put(batteryIndex, session);
+            sessions.internGroup(sink.getWriteGroup(handle)));
+    sessions.addSession(session);
     // A retired battery's session only uploads readings.
     session.isAttached = !enrolment.isRetired();
     if (session.isAttached) {
@@ -225,10 +220,7 @@ public final class GatewayDelivery implements EnrolmentView {
         session.region.startHandover(session.row, clock.getNowMillis());
       }
     }
-    int batteryIndex = session.getEnrolment().batteryIndex();
-    if (session.equals(findSession(batteryIndex))) {
-      sessionsByBattery.remove(batteryIndex);
-    }
+    sessions.removeSession(session);
   }
 
   /**
@@ -387,7 +379,7 @@ public final class GatewayDelivery implements EnrolmentView {
     IntStream.of(changes.departedIndexes()).forEach(departedIndexes::set);
     var updatedIndexes = new BitSet();
     for (BatteryEnrolment enrolment : changes.enrolments()) {
-      BatterySession session = findSession(enrolment.batteryIndex());
+      BatterySession session = sessions.findSession(enrolment.batteryIndex());
       if (departedIndexes.get(enrolment.batteryIndex())) {
         if (session != null && session.canMoveTo(enrolment, clock.getNowMillis())) {
           updatedIndexes.set(enrolment.batteryIndex());
@@ -406,7 +398,7 @@ public final class GatewayDelivery implements EnrolmentView {
     changes
         .batteryIndexes()
         .map(IntStream::of)
-        .orElseGet(() -> IntStream.of(sessionsByBattery.keySet().toIntArray()).sorted())
+        .orElseGet(sessions::streamBatteryIndexes)
         .filter(batteryIndex -> !updatedIndexes.get(batteryIndex))
         .forEach(batteryIndex -> closeSession(batteryIndex, "the battery's enrolment changed"));
     if (updatedIndexes.intersects(departedIndexes)) {
@@ -421,20 +413,16 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   private void closeSession(int batteryIndex, String reason) {
-    BatterySession session = findSession(batteryIndex);
+    BatterySession session = sessions.findSession(batteryIndex);
     if (session != null) {
       detach(session);
       sink.closeSession(session, reason);
     }
   }
 
-  private @Nullable BatterySession findSession(int batteryIndex) {
-    return sessionsByBattery.get(batteryIndex);
-  }
-
   private GatewayRegion getRegion(int regionIndex) {
     while (regions.size() <= regionIndex) {
-      regions.add(new GatewayRegion(regions.size(), barrierReporter.regionIndexes));
+      regions.add(new GatewayRegion(regions.size(), barrierReporter.regionIndexes, attempts));
     }
     return regions.get(regionIndex);
   }

@@ -26,6 +26,9 @@ final class GatewayRegion {
   final RegionPause pause = new RegionPause();
   final FanOutQueue queue = new FanOutQueue();
 
+  /** All regions share them. */
+  final Attempts attempts;
+
   /** The totals of the interval in progress. */
   RegionTotals totals = new RegionTotals(table);
 
@@ -58,7 +61,8 @@ final class GatewayRegion {
   private long supersessionMillis;
   private int statusToleranceMillis;
 
-  GatewayRegion(int regionIndex, BitSet barrierRegionIndexes) {
+  GatewayRegion(int regionIndex, BitSet barrierRegionIndexes, Attempts attempts) {
+    this.attempts = attempts;
     this.regionIndex = regionIndex;
     this.barrierRegionIndexes = barrierRegionIndexes;
   }
@@ -92,7 +96,7 @@ final class GatewayRegion {
   void deprioritizeOverdueBatteries(long inputMillis) {
     BitSet lateRows = table.selectLateRows(inputMillis);
     statusToleranceMillis =
-        (long) lateRows.cardinality() * OUTAGE_DIVISOR > table.attachedRows.cardinality()
+        (long) lateRows.cardinality() * OUTAGE_DIVISOR > table.sessionCount
             ? 0
             : SessionTiming.STATUS_INTERVAL_MILLIS;
     for (int row = lateRows.nextSetBit(0); row >= 0; row = lateRows.nextSetBit(row + 1)) {
@@ -131,18 +135,15 @@ final class GatewayRegion {
   void expireHandovers(long nowMillis) {
     while (!handovers.isEmpty() && handovers.getFirst().endMillis() <= nowMillis) {
       int row = handovers.removeFirst().row();
-      rosterRows.set(row, table.attachedRows.get(row));
+      rosterRows.set(row, table.hasFlag(row, SessionTable.ATTACHED));
       hasRosterChanged = true;
     }
   }
 
   /** Keeps the table in proportion to the present batteries, however many have ever attached. */
   void removeUnusedRows(long nowMillis) {
-    BitSet rows = table.removeRowsDetachedBefore(nowMillis - ROW_RETENTION_MILLIS);
-    rows.stream().forEach(queue::removeRow);
-    if (current != null) {
-      current.removeRows(rows);
-    }
+    table.removeRowsDetachedBefore(nowMillis - ROW_RETENTION_MILLIS).stream()
+        .forEach(queue::removeRow);
   }
 
   /** Returns the rows that have a session or a handover, without copying. */
@@ -202,12 +203,12 @@ final class GatewayRegion {
               && feed.instructionIndex() == latest.times.instructionIndex()
               && feed.startMillis() >= latest.times.getEndMillis();
       supersessionMillis = isRepeatedStop ? supersessionMillis : nowMillis;
-      current = new SetpointBatch(feed, windowMillis);
+      current = new SetpointBatch(feed, table, windowMillis);
       latest = current;
       batches.add(current);
     }
     if (current != null) {
-      current.setColumns(feed, rosterOffsets, table);
+      current.setColumns(feed, rosterOffsets);
       queueRows(current, nowMillis);
     }
     barrierRegionIndexes.set(regionIndex);
@@ -215,26 +216,16 @@ final class GatewayRegion {
 
   /** Queues every battery of {@code batch} but those that are idle and stay released. */
   private void queueRows(SetpointBatch batch, long nowMillis) {
-    BitSet rows = batch.copyRows();
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      if (batch.isHeld(row)) {
-        table.setFlags(row, SessionTable.ASSIGNED);
-      } else if (table.hasFlag(row, SessionTable.IDLE)) {
-        batch.recordIdle(table.offsets[row]);
-        rows.clear(row);
-        continue;
-      }
-      table.markInGroup(row);
-    }
-    rows.and(table.attachedRows);
     queue.replaceRows(
-        rows,
-        row ->
-            batch.getWatts(row, 0) == table.steadyWatts[row]
-                    && batch.isHeld(row)
-                    && batch.isConstant(row)
-                ? FanOutQueue.DEFERRED
-                : table.getLinkClass(row),
+        batch.selectRowsToServe(),
+        row -> {
+          table.markInGroup(row);
+          return batch.getWatts(row, 0) == table.steadyWatts[row]
+                  && table.getFlags(row, SessionTable.HELD | SessionTable.VARYING)
+                      == SessionTable.HELD
+              ? FanOutQueue.DEFERRED
+              : table.getLinkClass(row);
+        },
         nowMillis);
   }
 

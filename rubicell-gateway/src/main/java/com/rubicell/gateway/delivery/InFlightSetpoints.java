@@ -118,7 +118,7 @@ final class InFlightSetpoints {
       BatterySession session, BatteryLink.Answer answer, long sentMillis, long nowMillis) {
     BatteryLink link = session.link;
     if (link.isMeasured()) {
-      int connectionKey = session.group == null ? session.getHandle() : ~session.group.number;
+      int connectionKey = session.group.isShared() ? ~session.group.number : session.getHandle();
       boolean isFirstInPacket = connectionKey != lastConnectionKey;
       lastConnectionKey = connectionKey;
       queueDelay.recordAnswer(
@@ -143,12 +143,12 @@ final class InFlightSetpoints {
   void completeAttempt(
       BatterySession session,
       long setpointIndex,
-      SetpointState.Attempt attempt,
+      int attempt,
       ConfirmationResult result,
       long nowMillis) {
     SetpointBatch batch = session.region.getBatch(setpointIndex);
     boolean isExpired = result == ConfirmationResult.EXPIRED;
-    long sentMillis = attempt.sentMillis;
+    long sentMillis = session.region.attempts.getSentMillis(attempt);
     session.state.recordAnswer(attempt, batch, result);
     recordRoundTrip(
         session,

@@ -45,9 +45,7 @@ final class RegionTotals {
 
   RegionTotals(SessionTable table) {
     this.table = table;
-    for (int row = 0, rowCount = table.getRowCount(); row < rowCount; row++) {
-      table.clearFlags(row, EXAMINED | MONITORED | STEADY | LIMITED);
-    }
+    table.clearFlagsOfAllRows(EXAMINED | MONITORED | STEADY | LIMITED);
   }
 
   void addSession(BatterySession session, long inputMillis, long journalTimeMillis) {

@@ -94,7 +94,7 @@ final class ResponseMonitor extends FailureDetector {
   /** Whether the range was one command at the previous reading. */
   private boolean wasSettled = true;
 
-  private Motion motion = Motion.FOLLOWING;
+  private byte motion = Motion.FOLLOWING;
 
   /** The output that an unmoved battery had at {@link #stepSecond}, when its command left it. */
   private int stepWatts;
@@ -116,14 +116,15 @@ final class ResponseMonitor extends FailureDetector {
   private int limitWatts;
   private long limitedUntilSecond;
 
-  private enum Motion {
-    FOLLOWING,
+  /** These are no enum, because the collector charges microseconds for each stored reference. */
+  private static final class Motion {
+    static final byte FOLLOWING = 0;
 
     /** The output has not yet moved towards a command that is far from it. */
-    AWAITED,
+    static final byte AWAITED = 1;
 
     /** It did not move in time, because the inverter is at a limit, dead or stuck. */
-    FIXED
+    static final byte FIXED = 2;
   }
 
   /** Returns whether a reading shows no output. An idle inverter still draws a few watts. */

@@ -42,8 +42,9 @@ final class SessionExaminer {
     SessionTable table = region.table;
     int count = 0;
     for (int row = 0; row < table.getRowCount() && count < maxCount; row++) {
-      if (!table.hasFlag(row, SessionTable.EXAMINED) && table.attachedRows.get(row)) {
-        examineIfDue(Objects.requireNonNull(table.sessions[row]), nowMillis);
+      if (table.getFlags(row, SessionTable.EXAMINED | SessionTable.ATTACHED)
+          == SessionTable.ATTACHED) {
+        examineIfDue(Objects.requireNonNull(table.findSession(row)), nowMillis);
         count++;
       }
     }
@@ -58,7 +59,7 @@ final class SessionExaminer {
     byte[] states = new byte[rows.length];
     for (int index = 0; index < rows.length; index++) {
       if (table.states[rows[index]] == RegionAvailability.OFFLINE) {
-        updateState(Objects.requireNonNull(table.sessions[rows[index]]), nowMillis);
+        updateState(Objects.requireNonNull(table.findSession(rows[index])), nowMillis);
       }
       states[index] = table.states[rows[index]];
     }

@@ -1,6 +1,5 @@
 package com.rubicell.gateway.delivery;
 
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the state of a session into the CPU's cache; see journal/gateway-cost.md. */
@@ -12,19 +11,50 @@ public final class SessionPrefetcher {
 
   private SessionPrefetcher() {}
 
-  /** Loads {@code count} sessions in two passes, so that their cache misses overlap. */
-  public static void prefetchSessions(
-      @Nullable BatterySession[] sessions, int count, IntUnaryOperator indexSelector) {
+  /** Loads what a command needs of the sessions at the first {@code count} of {@code indexes}. */
+  static void prefetchForCommands(@Nullable BatterySession[] sessions, int[] indexes, int count) {
+    prefetchForAnswers(sessions, indexes, count);
     long sum = 0;
     for (int position = 0; position < count; position++) {
-      BatterySession session = sessions[indexSelector.applyAsInt(position)];
-      sum += session == null ? 0 : prefetchFields(session);
-    }
-    for (int position = 0; position < count; position++) {
-      BatterySession session = sessions[indexSelector.applyAsInt(position)];
-      sum += session == null ? 0 : prefetchParts(session);
+      BatterySession session = sessions[indexes[position]];
+      sum +=
+          session == null
+              ? 0
+              : session.getEnrolment().retirementSecond()
+                  + prefetchMonitor(session.monitor)
+                  + session.region.table.prefetchRow(session.row);
     }
     prefetchSum = sum;
+  }
+
+  /** As {@link #prefetchForCommands}, for confirmations. */
+  public static void prefetchForAnswers(
+      @Nullable BatterySession[] sessions, int[] indexes, int count) {
+    long sum = 0;
+    for (int position = 0; position < count; position++) {
+      BatterySession session = sessions[indexes[position]];
+      sum +=
+          session == null
+              ? 0
+              : session.row
+                  + session.statusMillis
+                  + session.link.getBootId()
+                  + session.state.getServedIndex();
+    }
+    for (int position = 0; position < count; position++) {
+      BatterySession session = sessions[indexes[position]];
+      sum +=
+          session == null
+              ? 0
+              : session.link.getMinRoundTripMillis()
+                  + session.state.sent.getSetpointIndex()
+                  + session.state.prefetchLists();
+    }
+    prefetchSum = sum;
+  }
+
+  private static long prefetchMonitor(ResponseMonitor monitor) {
+    return (monitor.isLimited() ? 1L : 0L) + monitor.outputWatts + monitor.lastJoules;
   }
 
   /** Reads a field of each cache line of the session's own object, and returns their sum. */
@@ -43,10 +73,8 @@ public final class SessionPrefetcher {
         + session.link.getMinRoundTripMillis()
         + session.state.getServedIndex()
         + session.state.sent.getSetpointIndex()
-        + session.state.prefetchParts()
-        + (session.monitor.isLimited() ? 1 : 0)
-        + session.monitor.outputWatts
-        + session.monitor.lastJoules
+        + session.state.prefetchLists()
+        + prefetchMonitor(session.monitor)
         + (session.identity.hasConflict(0) ? 1 : 0)
         + table.statusDeadlinesMillis[session.row]
         + table.states[session.row]

@@ -41,11 +41,30 @@ final class SessionTable {
   /** Those totals include the battery's {@link #powerLimits}. */
   static final int LIMITED = 32;
 
-  /** The rows that have a session. */
-  final BitSet attachedRows = new BitSet();
+  /** The row has a session. */
+  static final int ATTACHED = 64;
+
+  /** The region's current batch has a setpoint for the battery. */
+  static final int INCLUDED = 128;
+
+  /** That setpoint is no release. */
+  static final int HELD = 256;
+
+  /** That setpoint's power is not constant. */
+  static final int VARYING = 512;
+
+  int sessionCount;
+
+  /** Exceeds every offset that a row has had. */
+  int offsetLimit;
 
   int[] offsets = {};
-  @Nullable BatterySession[] sessions = new BatterySession[0];
+
+  /** The power of the current batch, by column and row. Only {@link SetpointBatch} uses it. */
+  int[][] wattsByColumn = {};
+
+  /** One such column in the order of the roster. */
+  int[] decodedWatts = {};
 
   /** Each session's availability when it was last examined; offline before that. */
   byte[] states = {};
@@ -63,9 +82,9 @@ final class SessionTable {
   int[] steadyWatts = {};
 
   @Nullable WriteGroup[] groups = new WriteGroup[0];
-  int[] groupPositions = {};
+  private int[] groupPositions = {};
 
-  private byte[] flags = {};
+  short[] flags = {};
 
   /**
    * What an ended session has left for the next, so that reconnecting clears no evidence. While
@@ -95,11 +114,26 @@ final class SessionTable {
   }
 
   void setFlags(int row, int mask) {
-    flags[row] = (byte) (flags[row] | mask);
+    flags[row] = (short) (flags[row] | mask);
   }
 
   void clearFlags(int row, int mask) {
-    flags[row] = (byte) (flags[row] & ~mask);
+    flags[row] = (short) (flags[row] & ~mask);
+  }
+
+  void clearFlagsOfAllRows(int mask) {
+    for (int row = 0; row < flags.length; row++) {
+      clearFlags(row, mask);
+    }
+  }
+
+  int getFlags(int row, int mask) {
+    return flags[row] & mask;
+  }
+
+  @Nullable BatterySession findSession(int row) {
+    WriteGroup group = groups[row];
+    return group == null ? null : group.sessions[groupPositions[row]];
   }
 
   Evidence getEvidence(int row) {
@@ -119,6 +153,7 @@ final class SessionTable {
       }
       rowByOffset.put(offset, row);
       offsets[row] = offset;
+      offsetLimit = Math.max(offsetLimit, offset + 1);
       flags[row] = 0;
       evidence[row] = null;
     }
@@ -127,13 +162,16 @@ final class SessionTable {
 
   /** Frees and returns the rows that have had no session since {@code timeMillis}. */
   BitSet removeRowsDetachedBefore(long timeMillis) {
+    if (sessionCount == rowByOffset.size()) {
+      return new BitSet(0);
+    }
     var rows = (BitSet) usedRows.clone();
-    rows.andNot(attachedRows);
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      rows.set(row, (int) timeMillis - statusDeadlinesMillis[row] > 0);
+      rows.set(row, !hasFlag(row, ATTACHED) && (int) timeMillis - statusDeadlinesMillis[row] > 0);
     }
     if (!rows.isEmpty()) {
       rows.stream().forEach(row -> rowByOffset.remove(offsets[row]));
+      rows.stream().forEach(row -> flags[row] = 0);
       usedRows.andNot(rows);
       unsortedRows.andNot(rows);
       sortedKeys = Arrays.stream(sortedKeys).filter(key -> !rows.get((int) key)).toArray();
@@ -190,7 +228,7 @@ final class SessionTable {
       int minRemainingMillis = SessionTiming.STATUS_INTERVAL_MILLIS;
       for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
         int remainingMillis = statusDeadlinesMillis[row] - (int) inputMillis;
-        if (remainingMillis < minRemainingMillis && attachedRows.get(row)) {
+        if (remainingMillis < minRemainingMillis && hasFlag(row, ATTACHED)) {
           minRemainingMillis = Math.max(0, remainingMillis);
           rows.set(row, remainingMillis < 0);
         }
@@ -200,49 +238,57 @@ final class SessionTable {
     return rows;
   }
 
+  /** See {@link SessionPrefetcher}. The row must have a setpoint. */
+  long prefetchRow(int row) {
+    return (long) flags[row] + states[row] + steadyWatts[row] + wattsByColumn[0][row];
+  }
+
   int getLinkClass(int row) {
     return RegionAvailability.getLinkClass(states[row]);
   }
 
   void addSession(BatterySession session) {
     int row = session.row;
-    sessions[row] = session;
+
     states[row] = RegionAvailability.OFFLINE;
     steadyWatts[row] = NO_STEADY_WATTS;
-    attachedRows.set(row);
+    setFlags(row, ATTACHED);
+    sessionCount++;
     evidence[row] = null;
     nextDeadlineMillis = 0;
     groups[row] = session.group;
-    if (session.group != null) {
-      groupPositions[row] = session.group.addMember(session);
-    }
+    groupPositions[row] = session.position;
+    session.group.setRow(session);
   }
 
   void removeSession(BatterySession session, long nowMillis) {
     int row = session.row;
     evidence[row] = new Evidence(session.monitor, session.identity);
     statusDeadlinesMillis[row] = (int) nowMillis;
-    WriteGroup group = groups[row];
-    if (group != null) {
-      group.removeMember(groupPositions[row]);
-    }
     groups[row] = null;
-    sessions[row] = null;
-    attachedRows.clear(row);
-    clearFlags(row, IDLE | MONITORED);
+    sessionCount--;
+    clearFlags(row, ATTACHED | IDLE | MONITORED);
   }
 
   /** Tells the row's write group, if it has one, that the row is queued. */
   void markInGroup(int row) {
     WriteGroup group = groups[row];
     if (group != null) {
-      group.queuedPositions.set(groupPositions[row]);
+      group.markQueued(groupPositions[row]);
+    }
+  }
+
+  /** Makes room for {@code columnCount} columns of power, and may discard the present ones. */
+  void reserveWatts(int columnCount) {
+    if (columnCount > wattsByColumn.length || decodedWatts.length < offsets.length) {
+      wattsByColumn = new int[columnCount][offsets.length];
+      decodedWatts = new int[offsets.length];
     }
   }
 
   private void growColumns(int capacity) {
     offsets = Arrays.copyOf(offsets, capacity);
-    sessions = Arrays.copyOf(sessions, capacity);
+
     powerLimits = Arrays.copyOf(powerLimits, capacity);
     states = Arrays.copyOf(states, capacity);
     statusDeadlinesMillis = Arrays.copyOf(statusDeadlinesMillis, capacity);

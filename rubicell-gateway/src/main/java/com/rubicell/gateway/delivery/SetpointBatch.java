@@ -1,5 +1,12 @@
 package com.rubicell.gateway.delivery;
 
+import static com.rubicell.gateway.delivery.SessionTable.ASSIGNED;
+import static com.rubicell.gateway.delivery.SessionTable.ATTACHED;
+import static com.rubicell.gateway.delivery.SessionTable.HELD;
+import static com.rubicell.gateway.delivery.SessionTable.IDLE;
+import static com.rubicell.gateway.delivery.SessionTable.INCLUDED;
+import static com.rubicell.gateway.delivery.SessionTable.VARYING;
+
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.PackedBitmap;
@@ -10,7 +17,10 @@ import com.rubicell.model.column.IntColumn;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** One entry's setpoints for a gateway's batteries in one region, and what became of them. */
+/**
+ * One entry's setpoints for a gateway's batteries in one region, and what became of them. The
+ * setpoints are in the region's table, so they can be read only while the batch is current.
+ */
 final class SetpointBatch {
   final DeliveryKey key;
   final SetpointTimes times;
@@ -26,14 +36,13 @@ final class SetpointBatch {
   private final BitSet unconfirmed = new BitSet();
   private final BitSet idle = new BitSet();
   private final BitSet continued = new BitSet();
+  private final SessionTable table;
   private int[][] wattsByPoint = {};
-  private int[][] columns = {};
-  private BitSet rows = new BitSet();
-  private BitSet heldRows = new BitSet();
   private int attemptCount;
   private boolean hasNewResults;
 
-  SetpointBatch(RegionFeed feed, int windowMillis) {
+  SetpointBatch(RegionFeed feed, SessionTable table, int windowMillis) {
+    this.table = table;
     key = feed.key();
     times =
         new SetpointTimes(
@@ -46,51 +55,72 @@ final class SetpointBatch {
   }
 
   /** Replaces the batteries that the batch covers, unless {@code feed} covers none. */
-  void setColumns(RegionFeed feed, int[] rosterOffsets, SessionTable table) {
+  void setColumns(RegionFeed feed, int[] rosterOffsets) {
     if (feed.columns().isEmpty()) {
       return;
     }
+    releaseColumns();
     int[] rowByPosition = table.getRosterRows(rosterOffsets);
-    rows = new BitSet(table.getRowCount());
-    heldRows = new BitSet(table.getRowCount());
-    columns = new int[feed.columns().size()][table.getRowCount()];
-    for (int column = 0; column < columns.length; column++) {
-      int[] watts = IntColumn.decode(feed.columns().get(column));
-      for (int position = 0; position < watts.length; position++) {
+    table.reserveWatts(feed.columns().size());
+    short[] flags = table.flags;
+    int[] firstWatts = table.wattsByColumn[0];
+    int[] decoded = table.decodedWatts;
+    for (int column = 0; column < feed.columns().size(); column++) {
+      int[] columnWatts = table.wattsByColumn[column];
+      int count = IntColumn.decode(feed.columns().get(column), decoded);
+      // Which batteries are held is unpredictable, so this loop has no branch.
+      for (int position = 0; position < count; position++) {
         int row = rowByPosition[position];
-        rows.set(row);
-        if (watts[position] != 0) {
-          columns[column][row] = watts[position];
-          heldRows.set(row);
-        }
+        int watts = decoded[position];
+        columnWatts[row] = watts;
+        flags[row] =
+            (short)
+                (flags[row]
+                    | INCLUDED
+                    | (HELD & maskNonZero(watts))
+                    | (VARYING & maskNonZero(watts ^ firstWatts[row])));
       }
     }
     BitSet.valueOf(feed.heldRows()).stream()
-        .forEach(position -> heldRows.set(rowByPosition[position]));
+        .forEach(position -> table.setFlags(rowByPosition[position], HELD));
     wattsByPoint = new int[times.getPointCount()][];
-    Arrays.setAll(wattsByPoint, point -> columns[feed.columnIndexByPoint()[point]]);
+    Arrays.setAll(wattsByPoint, point -> table.wattsByColumn[feed.columnIndexByPoint()[point]]);
   }
 
-  /** Frees the setpoints of a batch that will not be sent again. */
+  /** Returns -1 unless {@code value} is 0. */
+  private static int maskNonZero(int value) {
+    return (value | -value) >> (Integer.SIZE - 1);
+  }
+
+  /** Records the idle batteries that stay released, and returns the other attached ones. */
+  BitSet selectRowsToServe() {
+    int rowCount = table.getRowCount();
+    short[] flags = table.flags;
+    int[] offsets = table.offsets;
+    long[] rowWords = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+    long[] idleWords = new long[Math.ceilDiv(table.offsetLimit, Long.SIZE)];
+    for (int row = 0; row < rowCount; row++) {
+      int rowFlags = flags[row];
+      long idleBit = 1L + maskNonZero((rowFlags & (INCLUDED | HELD | IDLE)) ^ (INCLUDED | IDLE));
+      long attachedBit = 1L + maskNonZero(~rowFlags & (INCLUDED | ATTACHED));
+      flags[row] = (short) (rowFlags | (ASSIGNED & maskNonZero(rowFlags & HELD)));
+      idleWords[offsets[row] >> 6] |= idleBit << offsets[row];
+      rowWords[row >> 6] |= (attachedBit & ~idleBit) << row;
+    }
+    int previousCount = idle.cardinality();
+    idle.or(BitSet.valueOf(idleWords));
+    hasNewResults |= idle.cardinality() > previousCount;
+    return BitSet.valueOf(rowWords);
+  }
+
+  /** Removes the setpoints of a batch that will not be sent again. */
   void releaseColumns() {
-    columns = new int[0][];
-    wattsByPoint = columns;
-    rows.clear();
-    heldRows.clear();
+    table.clearFlagsOfAllRows(INCLUDED | HELD | VARYING);
   }
 
   /** Returns false for a battery that has attached since the leader selected the setpoints. */
   boolean containsRow(int row) {
-    return rows.get(row);
-  }
-
-  void removeRows(BitSet removedRows) {
-    rows.andNot(removedRows);
-    heldRows.andNot(removedRows);
-  }
-
-  BitSet copyRows() {
-    return (BitSet) rows.clone();
+    return table.hasFlag(row, INCLUDED);
   }
 
   int getWatts(int row, int point) {
@@ -98,21 +128,16 @@ final class SetpointBatch {
   }
 
   boolean isConstant(int row) {
-    for (int column = 1; column < columns.length; column++) {
-      if (columns[column][row] != columns[0][row]) {
-        return false;
-      }
-    }
-    return true;
+    return !table.hasFlag(row, VARYING);
   }
 
   boolean hasPower(int row) {
-    return columns[0][row] != 0 || !isConstant(row);
+    return getWatts(row, 0) != 0 || !isConstant(row);
   }
 
   /** Returns whether the battery must follow its setpoint. Otherwise it is released. */
   boolean isHeld(int row) {
-    return heldRows.get(row);
+    return table.hasFlag(row, HELD);
   }
 
   int computeWatts(int row, long journalTimeMillis) {

@@ -115,8 +115,8 @@ final class SetpointSender {
       }
       return;
     }
-    SetpointState.Attempt attempt = session.state.findAttempt(setpointIndex, deadlineUptimeMillis);
-    if (attempt != null) {
+    int attempt = session.state.findAttempt(setpointIndex, deadlineUptimeMillis);
+    if (attempt != Attempts.NONE) {
       inFlight.completeAttempt(session, setpointIndex, attempt, result, nowMillis);
     } else if (result != ConfirmationResult.EXPIRED
         || !session.state.recordRefusal(setpointIndex)) {

@@ -6,8 +6,8 @@ import static com.rubicell.gateway.delivery.SessionTiming.NO_TIME;
 import com.rubicell.model.battery.ConfirmationResult;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of what one battery follows, during one session in one region. Its {@code
@@ -27,15 +27,6 @@ final class SetpointState {
     CONTINUED
   }
 
-  /** A sent setpoint that is not yet answered. These objects are reused. */
-  static final class Attempt {
-    long deadlineMillis;
-    long sentMillis;
-    private long setpointIndex;
-    private long applyByUptimeMillis;
-    private @Nullable Attempt next;
-  }
-
   final SentSetpoint sent = new SentSetpoint();
 
   /** The grant time on which the battery's lease is based. */
@@ -45,7 +36,10 @@ final class SetpointState {
   private final int row;
   private final int offset;
   private final EarlierSetpoints earlier = new EarlierSetpoints();
-  private final Attempt firstAttempt = new Attempt();
+
+  /** The newest of the sent setpoints that are not yet answered. */
+  private int firstAttempt = Attempts.NONE;
+
   private int attemptCount;
 
   /**
@@ -96,8 +90,8 @@ final class SetpointState {
   }
 
   /** See {@link SessionPrefetcher}. */
-  long prefetchParts() {
-    return earlier.getCount() + firstAttempt.setpointIndex;
+  long prefetchLists() {
+    return earlier.prefetchValues() + region.attempts.getSetpointIndex(firstAttempt);
   }
 
   long getServedIndex() {
@@ -140,22 +134,12 @@ final class SetpointState {
   }
 
   boolean hasAttemptSince(long timeMillis) {
-    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
-      if (attempt.setpointIndex != 0 && attempt.sentMillis > timeMillis) {
-        return true;
-      }
-    }
-    return false;
+    return attemptCount > 0 && region.attempts.getSentMillis(firstAttempt) > timeMillis;
   }
 
-  @Nullable Attempt findAttempt(long setpointIndex, long applyByUptimeMillis) {
-    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
-      if (attempt.setpointIndex == setpointIndex
-          && attempt.applyByUptimeMillis == applyByUptimeMillis) {
-        return attempt;
-      }
-    }
-    return null;
+  /** Returns the attempt that a confirmation answers, or {@link Attempts#NONE}. */
+  int findAttempt(long setpointIndex, long applyByUptimeMillis) {
+    return region.attempts.findAttempt(firstAttempt, setpointIndex, applyByUptimeMillis);
   }
 
   /** Returns every setpoint of this session that the battery may follow, or be about to. */
@@ -164,9 +148,7 @@ final class SetpointState {
     earlier.copyIndexes(indexes);
     indexes.add(appliedIndex);
     indexes.add(sent.getSetpointIndex());
-    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
-      indexes.add(attempt.setpointIndex);
-    }
+    forEachAttemptIndex(indexes::add);
     indexes.remove(0);
     return indexes.toLongArray();
   }
@@ -215,25 +197,18 @@ final class SetpointState {
     sent.setSetpoint(batch, row, journalTimeMillis);
     setIdle(false);
     region.table.steadyWatts[row] = sent.getSteadyWatts();
-    Attempt attempt = firstAttempt;
-    while (attempt.setpointIndex != 0) {
-      if (attempt.next == null) {
-        attempt.next = new Attempt();
-      }
-      attempt = attempt.next;
-    }
-    attempt.setpointIndex = servedIndex;
-    attempt.applyByUptimeMillis = applyByUptimeMillis;
-    attempt.deadlineMillis = deadlineMillis;
-    attempt.sentMillis = nowMillis;
+    firstAttempt =
+        region.attempts.addAttempt(
+            firstAttempt, servedIndex, applyByUptimeMillis, nowMillis, deadlineMillis);
     attemptCount++;
     batch.recordSent(deadlineMillis, region.table.getLinkClass(row));
   }
 
-  void recordAnswer(Attempt attempt, SetpointBatch batch, ConfirmationResult result) {
-    long setpointIndex = attempt.setpointIndex;
+  void recordAnswer(int attempt, SetpointBatch batch, ConfirmationResult result) {
+    long setpointIndex = region.attempts.getSetpointIndex(attempt);
+    batch.recordConfirmed(
+        offset, region.attempts.getDeadlineMillis(attempt), result == ConfirmationResult.APPLIED);
     removeAttempt(attempt);
-    batch.recordConfirmed(offset, attempt.deadlineMillis, result == ConfirmationResult.APPLIED);
     if (result == ConfirmationResult.APPLIED) {
       // The refusal of an earlier continuation would have arrived first.
       recordContinuationsHonoured();
@@ -308,15 +283,16 @@ final class SetpointState {
    */
   boolean recordAnswerTimeout(long timeMillis) {
     int previousCount = attemptCount;
-    for (Attempt attempt = firstAttempt;
-        attemptCount > 0 && attempt != null;
-        attempt = attempt.next) {
-      if (attempt.setpointIndex != 0 && attempt.sentMillis < timeMillis) {
-        region.getBatch(attempt.setpointIndex).recordAbandoned(offset);
-        earlier.addUnconfirmed(attempt.setpointIndex);
-        servedIndex = servedIndex == attempt.setpointIndex ? 0 : servedIndex;
+    for (int attempt = firstAttempt; attempt != Attempts.NONE; ) {
+      int next = region.attempts.getNext(attempt);
+      if (region.attempts.getSentMillis(attempt) < timeMillis) {
+        long setpointIndex = region.attempts.getSetpointIndex(attempt);
+        region.getBatch(setpointIndex).recordAbandoned(offset);
+        earlier.addUnconfirmed(setpointIndex);
+        servedIndex = servedIndex == setpointIndex ? 0 : servedIndex;
         removeAttempt(attempt);
       }
+      attempt = next;
     }
     return attemptCount < previousCount;
   }
@@ -335,11 +311,7 @@ final class SetpointState {
 
   /** Makes the next revocation include the setpoints in flight. */
   void recordAttemptsAsUnconfirmed() {
-    for (Attempt attempt = firstAttempt; attempt != null; attempt = attempt.next) {
-      if (attempt.setpointIndex != 0) {
-        earlier.addUnconfirmed(attempt.setpointIndex);
-      }
-    }
+    forEachAttemptIndex(earlier::addUnconfirmed);
   }
 
   /**
@@ -376,9 +348,17 @@ final class SetpointState {
     region.table.clearFlags(row, SessionTable.ASSIGNED);
   }
 
-  private void removeAttempt(Attempt attempt) {
-    attempt.setpointIndex = 0;
+  private void removeAttempt(int attempt) {
+    firstAttempt = region.attempts.removeAttempt(firstAttempt, attempt);
     attemptCount--;
+  }
+
+  private void forEachAttemptIndex(LongConsumer action) {
+    for (int attempt = firstAttempt;
+        attempt != Attempts.NONE;
+        attempt = region.attempts.getNext(attempt)) {
+      action.accept(region.attempts.getSetpointIndex(attempt));
+    }
   }
 
   /** Another gateway may have sent the battery a later re-split of the same instruction. */

@@ -16,7 +16,7 @@ class SessionExaminerTest {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings("test", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60);
 
-  private final GatewayRegion region = new GatewayRegion(0, new BitSet());
+  private final GatewayRegion region = new GatewayRegion(0, new BitSet(), new Attempts());
   private final SessionExaminer examiner =
       new SessionExaminer(
           new GatewayClock(new Simulation(1).startNode(NodeId.of(NodeRole.GATEWAY, 0)), SETTINGS),
@@ -76,7 +76,7 @@ class SessionExaminerTest {
             false,
             "",
             List.of());
-    var session = new BatterySession(enrolment, offset, region, null);
+    var session = new BatterySession(enrolment, offset, region, new WriteGroup(0));
     region.addSession(session);
     session.recordStatus(8000, StatusExtension.NONE, 0);
     session.onlineMillis = -60_000;

@@ -1,16 +1,15 @@
 package com.rubicell.model.battery;
 
+import com.rubicell.protocol.FormatException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads what {@link BinaryFieldWriter} writes. */
 final class BinaryFieldReader extends FieldReader {
-  private static final VarHandle SHORT =
-      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -38,21 +37,15 @@ final class BinaryFieldReader extends FieldReader {
   @Override
   void endRecord() {}
 
+  /** It is short and has no branch on {@code byteCount}, so that the compiler inlines it. */
   @Override
   long readInteger(String name, int byteCount, long minimum, long maximum) {
     int offset = consumeBytes(name, byteCount);
-    long value =
-        switch (byteCount) {
-          case Byte.BYTES -> bytes[offset];
-          case Short.BYTES -> (short) SHORT.get(bytes, offset);
-          case Integer.BYTES -> (int) INT.get(bytes, offset);
-          default -> (long) LONG.get(bytes, offset);
-        };
-    if (minimum >= 0) {
-      value &= -1L >>> (Long.SIZE - Byte.SIZE * byteCount);
-    }
+    int shift = Long.SIZE - Byte.SIZE * byteCount;
+    long bits = loadLong(offset) << shift;
+    long value = minimum < 0 ? bits >> shift : bits >>> shift;
     if (value < minimum || value > maximum) {
-      throw createRangeError(name, minimum, maximum, Long.toString(value));
+      throw createRangeError(name, minimum, maximum, value);
     }
     return value;
   }
@@ -83,13 +76,28 @@ final class BinaryFieldReader extends FieldReader {
     }
   }
 
+  /** Returns 8 bytes, with zeros for those beyond the array. */
+  private long loadLong(int offset) {
+    return offset <= bytes.length - Long.BYTES
+        ? (long) LONG.get(bytes, offset)
+        : loadLastBytes(offset);
+  }
+
+  private long loadLastBytes(int offset) {
+    return (long) LONG.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+  }
+
   private int consumeBytes(String name, int byteCount) {
     int offset = position;
     if (byteCount > limit - offset) {
-      throw createError(
-          name + " needs " + byteCount + " bytes, but " + (limit - offset) + " remain");
+      throw createLengthError(name, byteCount);
     }
-    position += byteCount;
+    position = offset + byteCount;
     return offset;
+  }
+
+  private FormatException createLengthError(String name, int byteCount) {
+    return createError(
+        name + " needs " + byteCount + " bytes, but " + (limit - position) + " remain");
   }
 }

@@ -87,7 +87,7 @@ abstract sealed class FieldReader permits BinaryFieldReader, JsonFieldReader {
     setpoint.setPoint(point, (int) offsetMillis, readSignedInt("power_w"));
   }
 
-  final FormatException createRangeError(String name, long minimum, long maximum, String actual) {
+  final FormatException createRangeError(String name, long minimum, long maximum, Object actual) {
     return createError(
         name + " must be an integer from " + minimum + " to " + maximum + ", but was " + actual);
   }

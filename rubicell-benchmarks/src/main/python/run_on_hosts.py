@@ -21,7 +21,7 @@ from host_usage import sleep_until
 SITE_COUNT = 3
 CORE_HOSTS_PER_SITE = 3
 DISPATCH_REPLICA_COUNT = 5
-SIMULATORS_PER_HOST = 2
+SIMULATORS_PER_HOST = 3  # Each needs two descriptors for a battery that fails over.
 WARM_UP_S = 15
 READY_TIMEOUT_S = 420
 SIMULATOR_OPTIONS = "-Xms1g -Xmx6g -XX:ConcGCThreads=2 -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"

@@ -42,7 +42,8 @@ public final class BatteryClocks {
         .toList();
   }
 
-  void recordReading(
+  /** Returns whether the reading is on time. */
+  boolean recordReading(
       DeviceConnection source, BatterySession session, long second, long journalSecond) {
     boolean isOnTime = isOnTime(second, journalSecond);
     session.recordReadingTime(isOnTime);
@@ -50,9 +51,13 @@ public final class BatteryClocks {
     if (subscriber != null && (second > journalSecond || !isOnTime)) {
       subscriber.correctTime();
     }
-    if (isOnTime) {
-      return;
+    if (!isOnTime) {
+      recordSkew(source, session, computeSkewSeconds(second, journalSecond));
     }
+    return isOnTime;
+  }
+
+  private void recordSkew(DeviceConnection source, BatterySession session, long skewSeconds) {
     skewedReadingCount++;
     int batteryIndex = session.getEnrolment().batteryIndex();
     Skew previous = skewByBattery.remove(batteryIndex);
@@ -61,7 +66,7 @@ public final class BatteryClocks {
         new Skew(
             source.getDevice().getBatteryId(DeviceRegistry.getSlot(session.getHandle())),
             batteryIndex,
-            computeSkewSeconds(second, journalSecond),
+            skewSeconds,
             previous == null ? 1 : previous.readingCount() + 1));
     if (skewByBattery.size() > MAX_TRACKED_BATTERY_COUNT) {
       skewByBattery.pollFirstEntry();

@@ -5,16 +5,13 @@ import static com.rubicell.mqtt.MqttConnection.NO_PACKET_ID;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.gateway.delivery.BatterySession;
 import com.rubicell.metering.ReadingColumns;
-import com.rubicell.metering.ReadingDeferral;
+import com.rubicell.metering.ReadingOutcome;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadListener;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +93,13 @@ final class ReadingSubmitter implements UploadListener {
   private long journalTimeAdvancedMillis;
 
   // The message that is being submitted.
-  private final ReadingColumns readings = new ReadingColumns();
-  private final IntArrayList numberByRow = new IntArrayList();
-  private final List<BatteryEnrolment> enrolmentByRow = new ArrayList<>();
+
   private @Nullable DeviceConnection source;
   private @Nullable HeldMessage held;
   private int packetId;
   private boolean isBacklog;
   private boolean isLive;
-  private long oldestSecond;
+
   private long journalSecond;
 
   ReadingSubmitter(Gateway gateway) {
@@ -134,63 +129,87 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   private void submitReadings(ReadingColumns received, boolean isFirstTransmission) {
-    oldestSecond = Long.MAX_VALUE;
+    long oldestSecond = Long.MAX_VALUE;
     journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
-    readings.clear();
-    numberByRow.clear();
-    enrolmentByRow.clear();
     for (int row = 0; row < received.getReadingCount(); row++) {
-      addReading(received, row);
+      oldestSecond = Math.min(oldestSecond, received.getSecond(row));
     }
     long token =
         createMessageKey(getSource().id, packetId)
             | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
             | (isFirstTransmission ? 0 : BACKLOG_FLAG);
-    gateway.uploader.submitReadings(
+    gateway.uploader.beginSubmission(
         token,
         isBacklog,
         getSource().checksReasonCodes() && !isCutOff(),
-        computeLastDueSecond(isFirstTransmission),
-        readings,
-        enrolmentByRow);
+        computeLastDueSecond(isFirstTransmission));
+    Device device = getSource().getDevice();
+    for (int row = 0; row < received.getReadingCount(); row++) {
+      BatterySession session = device.findSessionByNumber(received.getBatteryIndex(row));
+      if (session == null) {
+        addDetachedReading(received, row);
+      } else {
+        addAttachedReading(session, received, row);
+      }
+    }
+    gateway.uploader.endSubmission();
     if (held != null && held.readings.getReadingCount() > 0) {
       scheduleRetry(held);
     }
   }
 
-  private void addReading(ReadingColumns received, int row) {
-    Device device = getSource().getDevice();
-    int number = received.getBatteryIndex(row);
+  private void addAttachedReading(BatterySession session, ReadingColumns received, int row) {
+    boolean isValid = addReading(session.getEnrolment(), received, row);
     long second = received.getSecond(row);
-    BatterySession session = device.findSessionByNumber(number);
-    BatteryEnrolment enrolment =
-        session == null ? lookUpEnrolment(received, row) : session.getEnrolment();
+    if (isLive
+        && gateway.clocks.recordReading(getSource(), session, second, journalSecond)
+        && isValid) {
+      gateway.delivery.recordReading(
+          session, second, received.getEnergyJoules(row), received.getInstructionIndex(row));
+    }
+  }
+
+  private void addDetachedReading(ReadingColumns received, int row) {
+    BatteryEnrolment enrolment = lookUpEnrolment(received, row);
     if (enrolment == null) {
       return;
     }
-    if (session == null && !enrolment.isReportableByHub(device.identity.name(), second)) {
+    long second = received.getSecond(row);
+    if (enrolment.isReportableByHub(getSource().getDevice().identity.name(), second)) {
+      addReading(enrolment, received, row);
+    } else if (enrolment.isRetired()) {
       // No import can give a retired battery to another hub.
-      if (enrolment.isRetired()) {
-        handleReadingRefused(
-            createMessageKey(getSource().id, packetId),
-            enrolment.batteryIndex(),
-            second,
-            ReadingRefusal.AFTER_RETIREMENT);
-      } else {
-        holdUnenrolledReading(received, row);
-      }
-      return;
+      handleReadingRefused(
+          createMessageKey(getSource().id, packetId),
+          enrolment.batteryIndex(),
+          second,
+          ReadingRefusal.AFTER_RETIREMENT);
+    } else {
+      holdUnenrolledReading(received, row);
     }
-    readings.addReading(
-        enrolment.batteryIndex(),
-        second,
-        received.getEnergyJoules(row),
-        received.getInstructionIndex(row));
-    numberByRow.add(number);
-    enrolmentByRow.add(enrolment);
-    oldestSecond = Math.min(oldestSecond, second);
-    if (session != null && isLive) {
-      gateway.clocks.recordReading(getSource(), session, second, journalSecond);
+  }
+
+  /** Returns whether the reading is valid. */
+  private boolean addReading(BatteryEnrolment enrolment, ReadingColumns received, int row) {
+    ReadingOutcome outcome =
+        gateway.uploader.addReading(
+            enrolment,
+            received.getSecond(row),
+            received.getEnergyJoules(row),
+            received.getInstructionIndex(row));
+    if (outcome == ReadingOutcome.UNDECIDED) {
+      holdReading(received, row);
+    } else if (outcome == ReadingOutcome.SHARD_UNAVAILABLE) {
+      rejectForShard(received.getSecond(row));
+    }
+    return outcome == ReadingOutcome.QUEUED || outcome == ReadingOutcome.SHARD_UNAVAILABLE;
+  }
+
+  private void rejectForShard(long second) {
+    holdMessage().rejection = SHARD_UNAVAILABLE;
+    if (isBacklog) {
+      getSource().getDevice().backlogSecond = second;
+      gateway.credits.postponeCredit(getSource(), gateway.getTickMillis());
     }
   }
 
@@ -206,7 +225,7 @@ final class ReadingSubmitter implements UploadListener {
     }
     HubBatteries.Lookup lookup = batteries.fetchLookup(number);
     if (lookup == null) {
-      holdReading(number, received, row);
+      holdReading(received, row);
     } else if (lookup.enrolment().isEmpty()) {
       holdUnenrolledReading(received, row);
     } else {
@@ -218,7 +237,7 @@ final class ReadingSubmitter implements UploadListener {
   /** Holds a reading that becomes valid if its battery is enrolled to the hub. */
   private void holdUnenrolledReading(ReadingColumns received, int row) {
     int number = received.getBatteryIndex(row);
-    HeldMessage message = holdReading(number, received, row);
+    HeldMessage message = holdReading(received, row);
     if (message.enrolmentRejection == null) {
       Device hub = getSource().getDevice();
       message.enrolmentRejection =
@@ -228,10 +247,10 @@ final class ReadingSubmitter implements UploadListener {
     }
   }
 
-  private HeldMessage holdReading(int number, ReadingColumns columns, int row) {
+  private HeldMessage holdReading(ReadingColumns columns, int row) {
     HeldMessage message = holdMessage();
     message.readings.addReading(
-        number,
+        columns.getBatteryIndex(row),
         columns.getSecond(row),
         columns.getEnergyJoules(row),
         columns.getInstructionIndex(row));
@@ -264,33 +283,6 @@ final class ReadingSubmitter implements UploadListener {
       message.enrolmentRejection = null;
       message.pendingSubmissionCount++;
       submitReadings(waiting, /* isFirstTransmission= */ false);
-    }
-  }
-
-  @Override
-  public void handleReadingValid(int row) {
-    BatterySession session = getSource().getDevice().findSessionByNumber(numberByRow.getInt(row));
-    if (isLive
-        && session != null
-        && BatteryClocks.isOnTime(readings.getSecond(row), journalSecond)) {
-      gateway.delivery.recordReading(
-          session,
-          readings.getSecond(row),
-          readings.getEnergyJoules(row),
-          readings.getInstructionIndex(row));
-    }
-  }
-
-  @Override
-  public void handleReadingDeferred(int row, ReadingDeferral reason) {
-    if (reason == ReadingDeferral.UNDECIDED) {
-      holdReading(numberByRow.getInt(row), readings, row);
-      return;
-    }
-    holdMessage().rejection = SHARD_UNAVAILABLE;
-    if (isBacklog) {
-      getSource().getDevice().backlogSecond = readings.getSecond(row);
-      gateway.credits.postponeCredit(getSource(), gateway.getTickMillis());
     }
   }
 

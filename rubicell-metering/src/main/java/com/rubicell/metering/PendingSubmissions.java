@@ -17,15 +17,15 @@ final class PendingSubmissions {
     this.listener = listener;
   }
 
-  int allocateSlot(long token, int readingCount) {
+  int allocateSlot(long token) {
     if (freeSlots.isEmpty()) {
       tokens.add(token);
-      unresolvedCounts.add(readingCount);
+      unresolvedCounts.add(0);
       return tokens.size() - 1;
     }
     int slot = freeSlots.popInt();
     tokens.set(slot, token);
-    unresolvedCounts.set(slot, readingCount);
+
     return slot;
   }
 
@@ -33,13 +33,9 @@ final class PendingSubmissions {
     return tokens.getLong(slot);
   }
 
-  void refuseReading(int slot, int batteryIndex, long second, ReadingRefusal reason) {
-    listener.handleReadingRefused(tokens.getLong(slot), batteryIndex, second, reason);
-    resolveReading(slot);
-  }
-
-  void resolveReading(int slot) {
-    int unresolvedCount = unresolvedCounts.getInt(slot) - 1;
+  /** Completes the submission if no unresolved reading remains. */
+  void changeUnresolvedCount(int slot, int change) {
+    int unresolvedCount = unresolvedCounts.getInt(slot) + change;
     unresolvedCounts.set(slot, unresolvedCount);
     if (unresolvedCount == 0) {
       freeSlots.push(slot);

@@ -22,8 +22,6 @@ import java.util.concurrent.TimeUnit;
  * never delays a live reading.
  */
 public final class ReadingUploader {
-  /** The most readings in one call to {@link #submitReadings}. */
-  public static final int MAX_SUBMISSION_READINGS = 1 << 17;
 
   static final int BACKLOG_CREDIT_READINGS = 1 << 19;
 
@@ -48,7 +46,7 @@ public final class ReadingUploader {
    */
   private static final int STALL_TICK_COUNT = 60;
 
-  private static final int PREFETCH_ROW_COUNT = 64;
+  private static final int PREFETCH_RUN_COUNT = 64;
 
   private record ShardQueues(int journalId, UploadQueue live, UploadQueue backlog) {}
 
@@ -64,6 +62,14 @@ public final class ReadingUploader {
   private long committedCount;
   private long duplicateCount;
   private long refusedCount;
+
+  // The submission that has begun.
+  private int openSlot;
+  private int openReadingCount;
+  private boolean isOpenBacklog;
+  private boolean defersOnStall;
+  private long lastDueSecond;
+  private long openJournalSecond;
 
   @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
   private long prefetchSum;
@@ -89,50 +95,59 @@ public final class ReadingUploader {
   }
 
   /**
-   * Copies the readings of one message from a battery or hub. The listener receives the results
-   * under {@code token}.
+   * Begins the readings of one message from a battery or hub. The listener receives the results
+   * under {@code token}. {@link #endSubmission} must follow in the same task.
    *
    * @param defersOnStall whether a reading of a stalled shard is deferred instead of queued
    * @param lastDueSecond a valid reading of a later second is an {@link EarlyReading}
    */
-  public void submitReadings(
-      long token,
-      boolean backlog,
-      boolean defersOnStall,
-      long lastDueSecond,
-      ReadingColumns readings,
-      List<? extends ReadingEnrolment> enrolmentByRow) {
-    int readingCount = readings.getReadingCount();
-    if (readingCount > MAX_SUBMISSION_READINGS) {
-      throw new IllegalArgumentException(
-          "readingCount must be at most " + MAX_SUBMISSION_READINGS + ", but was " + readingCount);
-    }
-    if (readingCount == 0) {
-      listener.handleReadingsCommitted(token);
-      return;
-    }
-    int slot = submissions.allocateSlot(token, readingCount);
+  public void beginSubmission(
+      long token, boolean backlog, boolean defersOnStall, long lastDueSecond) {
+    openSlot = submissions.allocateSlot(token);
+    isOpenBacklog = backlog;
+    this.defersOnStall = defersOnStall;
+    this.lastDueSecond = lastDueSecond;
+    openJournalSecond = getJournalSecond();
+  }
 
-    long journalSecond = getJournalSecond();
-    for (int row = 0; row < readingCount; row++) {
-      ReadingEnrolment battery = enrolmentByRow.get(row);
-      ReadingRefusal refusal = validator.findRefusal(readings, row, battery, journalSecond);
-      if (refusal == null) {
-        listener.handleReadingValid(row);
-        UploadQueue queue = getQueue(findShard(battery, readings.getSecond(row)), backlog);
-        if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
-          deferReading(slot, row, ReadingDeferral.SHARD_UNAVAILABLE);
-        } else {
-          queue.addReading(readings, row, slot, readings.getSecond(row) > lastDueSecond);
-        }
-      } else if (validator.isFinal(refusal, readings.getSecond(row))) {
-        refusedCount++;
-        submissions.refuseReading(
-            slot, readings.getBatteryIndex(row), readings.getSecond(row), refusal);
-      } else {
-        deferReading(slot, row, ReadingDeferral.UNDECIDED);
-      }
+  /** Validates a reading of the present submission, and queues it if possible. */
+  public ReadingOutcome addReading(
+      ReadingEnrolment battery, long second, int energyJoules, long instructionIndex) {
+    ReadingRefusal refusal =
+        validator.findRefusal(battery, second, energyJoules, instructionIndex, openJournalSecond);
+    if (refusal != null) {
+      return refuseIfFinal(battery, second, refusal);
     }
+    UploadQueue queue = getQueue(findShard(battery, second), isOpenBacklog);
+    if (queue.getReadingCount() >= MAX_QUEUED_READINGS || (defersOnStall && isStalled(queue))) {
+      return ReadingOutcome.SHARD_UNAVAILABLE;
+    }
+    queue.addReading(
+        battery.batteryIndex(),
+        second,
+        energyJoules,
+        instructionIndex,
+        openSlot,
+        second > lastDueSecond);
+    openReadingCount++;
+    return ReadingOutcome.QUEUED;
+  }
+
+  public void endSubmission() {
+    int readingCount = openReadingCount;
+    openReadingCount = 0;
+    submissions.changeUnresolvedCount(openSlot, readingCount);
+  }
+
+  private ReadingOutcome refuseIfFinal(
+      ReadingEnrolment battery, long second, ReadingRefusal refusal) {
+    if (!validator.isFinal(refusal, second)) {
+      return ReadingOutcome.UNDECIDED;
+    }
+    refusedCount++;
+    listener.handleReadingRefused(
+        submissions.getToken(openSlot), battery.batteryIndex(), second, refusal);
+    return ReadingOutcome.REFUSED;
   }
 
   public int findShard(ReadingEnrolment battery, long second) {
@@ -225,7 +240,7 @@ public final class ReadingUploader {
           if (!listener.deferStalledReading(submissions.getToken(slot), backlog)) {
             return slot;
           }
-          submissions.resolveReading(slot);
+          submissions.changeUnresolvedCount(slot, -1);
           return UploadQueue.NO_SLOT;
         });
   }
@@ -284,35 +299,41 @@ public final class ReadingUploader {
     if (!upload.message.backlog()) {
       detectConflicts(upload, duplicateRows);
     }
-    for (int row = 0; row < upload.slotByRow.length; row++) {
-      if (row % PREFETCH_ROW_COUNT == 0) {
-        prefetchSubmissions(upload.slotByRow, row);
+    committedCount += upload.slotByRow.length;
+    duplicateCount += duplicateRows.cardinality();
+    int[] batteryIndexes = upload.message.batteryIndexes();
+    duplicateRows.stream().forEach(row -> duplicateCounters.incrementCount(batteryIndexes[row]));
+    resolveRows(upload.slotByRow);
+  }
+
+  /** Resolves each run of one submission's rows at once, and prefetches many runs together. */
+  private void resolveRows(int[] slotByRow) {
+    for (int row = 0; row < slotByRow.length; ) {
+      int endRow = row;
+      long sum = 0;
+      for (int count = 0; count < PREFETCH_RUN_COUNT && endRow < slotByRow.length; count++) {
+        if (slotByRow[endRow] != UploadQueue.NO_SLOT) {
+          sum += listener.prefetchState(submissions.getToken(slotByRow[endRow]));
+        }
+        endRow = findRunEnd(slotByRow, endRow);
       }
-      int batteryIndex = upload.message.batteryIndexes()[row];
-      if (duplicateRows.get(row)) {
-        duplicateCount++;
-        duplicateCounters.incrementCount(batteryIndex);
-      }
-      committedCount++;
-      if (upload.slotByRow[row] != UploadQueue.NO_SLOT) {
-        submissions.resolveReading(upload.slotByRow[row]);
+      prefetchSum = sum;
+      while (row < endRow) {
+        int runEnd = findRunEnd(slotByRow, row);
+        if (slotByRow[row] != UploadQueue.NO_SLOT) {
+          submissions.changeUnresolvedCount(slotByRow[row], row - runEnd);
+        }
+        row = runEnd;
       }
     }
   }
 
-  private void prefetchSubmissions(int[] slotByRow, int firstRow) {
-    long sum = 0;
-    int previousSlot = UploadQueue.NO_SLOT;
-    for (int row = firstRow;
-        row < Math.min(firstRow + PREFETCH_ROW_COUNT, slotByRow.length);
-        row++) {
-      int slot = slotByRow[row];
-      if (slot != previousSlot && slot != UploadQueue.NO_SLOT) {
-        sum += listener.prefetchState(submissions.getToken(slot));
-      }
-      previousSlot = slot;
+  private static int findRunEnd(int[] slotByRow, int firstRow) {
+    int row = firstRow + 1;
+    while (row < slotByRow.length && slotByRow[row] == slotByRow[firstRow]) {
+      row++;
     }
-    prefetchSum = sum;
+    return row;
   }
 
   /** The duplicates in the answer to a repeated upload or a resend may be its own first copy. */
@@ -331,10 +352,5 @@ public final class ReadingUploader {
         listener.handleReadingConflict(batteryIndex);
       }
     }
-  }
-
-  private void deferReading(int slot, int row, ReadingDeferral reason) {
-    listener.handleReadingDeferred(row, reason);
-    submissions.resolveReading(slot);
   }
 }

@@ -53,10 +53,13 @@ final class ReadingValidator {
     };
   }
 
-  /** Returns the reason to refuse the reading at {@code row}, or null if it is valid. */
+  /** Returns the reason to refuse a reading, or null if it is valid. */
   @Nullable ReadingRefusal findRefusal(
-      ReadingColumns readings, int row, ReadingEnrolment battery, long journalSecond) {
-    long second = readings.getSecond(row);
+      ReadingEnrolment battery,
+      long second,
+      long energyJoules,
+      long instructionIndex,
+      long journalSecond) {
     if (second > journalSecond + MAX_LEAD_SECONDS) {
       return ReadingRefusal.IN_FUTURE;
     }
@@ -70,11 +73,11 @@ final class ReadingValidator {
     if (second < journalSecond - CORRECTION_HORIZON_SECONDS) {
       return ReadingRefusal.PAST_CORRECTION_HORIZON;
     }
-    long energyJoules = readings.getEnergyJoules(row);
+
     int ratedWatts = battery.getRatedWatts(second, energyJoules < 0);
     if ((Math.abs(energyJoules) - METER_STEP_JOULES) * 100 > ratedWatts * MAX_PERCENT_OF_RATING) {
       return ReadingRefusal.EXCEEDS_RATING;
     }
-    return readings.getInstructionIndex(row) < 0 ? ReadingRefusal.INVALID_INSTRUCTION_INDEX : null;
+    return instructionIndex < 0 ? ReadingRefusal.INVALID_INSTRUCTION_INDEX : null;
   }
 }

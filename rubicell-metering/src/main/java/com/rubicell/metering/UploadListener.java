@@ -1,16 +1,10 @@
 package com.rubicell.metering;
 
 /**
- * Receives the results of {@link ReadingUploader#submitReadings}. Any method may be called before
- * that call returns, and none may submit readings.
+ * Receives the results of the submissions to a {@link ReadingUploader}. Any method may be called
+ * during a submission, and none may begin one.
  */
 public interface UploadListener {
-  /** Reports, during the call, that the reading at {@code row} has passed validation. */
-  void handleReadingValid(int row);
-
-  /** Reports, during the call, that the reading at {@code row} must be submitted again. */
-  void handleReadingDeferred(int row, ReadingDeferral reason);
-
   /**
    * Asks whether to defer a queued reading of {@code token} whose shard has stalled. It may still
    * be committed.

@@ -66,15 +66,17 @@ final class UploadQueue {
     silentTickCount = readingCount == 0 ? 0 : silentTickCount + 1;
   }
 
-  void addReading(ReadingColumns readings, int row, int slot, boolean isEarly) {
+  void addReading(
+      int batteryIndex,
+      long second,
+      int energyJoules,
+      long instructionIndex,
+      int slot,
+      boolean isEarly) {
     if (isEarly) {
       openEarlyRows.set(openSlots.size());
     }
-    openReadings.addReading(
-        readings.getBatteryIndex(row),
-        readings.getSecond(row),
-        readings.getEnergyJoules(row),
-        readings.getInstructionIndex(row));
+    openReadings.addReading(batteryIndex, second, energyJoules, instructionIndex);
     openSlots.add(slot);
     readingCount++;
     if (openSlots.size() == ReadingUpload.MAX_READING_COUNT) {

@@ -123,20 +123,17 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
     return listLeaders(shard).getFirst();
   }
 
-  /** Returns the token. */
   long submitReadings(boolean backlog, List<Reading> readings) {
-    var columns = new ReadingColumns();
-    readings.forEach(
-        reading ->
-            columns.addReading(
-                reading.batteryIndex(), reading.second(), reading.energyJoules(), 0));
-    uploader.submitReadings(
-        ++nextToken,
-        backlog,
-        /* defersOnStall= */ false,
-        lastDueSecond,
-        columns,
-        readings.stream().map(reading -> new Enrolment(reading.batteryIndex())).toList());
+    uploader.beginSubmission(++nextToken, backlog, /* defersOnStall= */ false, lastDueSecond);
+    for (Reading reading : readings) {
+      ReadingOutcome outcome =
+          uploader.addReading(
+              new Enrolment(reading.batteryIndex()), reading.second(), reading.energyJoules(), 0);
+      if (outcome == ReadingOutcome.UNDECIDED || outcome == ReadingOutcome.SHARD_UNAVAILABLE) {
+        deferredCount++;
+      }
+    }
+    uploader.endSubmission();
     return nextToken;
   }
 
@@ -206,9 +203,6 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
   }
 
   @Override
-  public void handleReadingValid(int row) {}
-
-  @Override
   public boolean deferStalledReading(long token, boolean backlog) {
     return false;
   }
@@ -220,11 +214,6 @@ final class MeteringFixture implements EnrolmentView, UploadListener {
 
   @Override
   public void handleReadingConflict(int batteryIndex) {}
-
-  @Override
-  public void handleReadingDeferred(int row, ReadingDeferral reason) {
-    deferredCount++;
-  }
 
   @Override
   public void handleReadingRefused(

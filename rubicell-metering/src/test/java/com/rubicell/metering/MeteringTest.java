@@ -133,7 +133,7 @@ class MeteringTest {
     long hubToken =
         fixture.submitReadings(
             false, List.of(new Reading(0, START_SECOND, 1), new Reading(1, START_SECOND, 1)));
-    int batchSize = ReadingUploader.MAX_SUBMISSION_READINGS;
+    int batchSize = ReadingUploader.MAX_QUEUED_READINGS / 8;
     List<Reading> batch = createReadings(1, START_SECOND - batchSize, batchSize);
     for (int queued = 0; queued < ReadingUploader.MAX_QUEUED_READINGS; queued += batchSize) {
       fixture.submitReadings(false, batch);

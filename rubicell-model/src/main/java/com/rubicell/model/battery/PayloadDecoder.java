@@ -94,7 +94,7 @@ public final class PayloadDecoder {
     StatusExtension extension =
         type == RecordType.STATUS
             ? StatusExtension.NONE
-            : new StatusExtension(
+            : StatusExtension.of(
                 fields.readNonNegativeInt("max_charge_w"),
                 fields.readNonNegativeInt("max_discharge_w"),
                 fields.readNonNegativeInt("features"));

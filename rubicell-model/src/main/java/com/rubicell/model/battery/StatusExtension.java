@@ -1,5 +1,7 @@
 package com.rubicell.model.battery;
 
+import java.util.stream.IntStream;
+
 /**
  * The optional part of a battery's status.
  *
@@ -34,6 +36,19 @@ public record StatusExtension(int maxChargeWatts, int maxDischargeWatts, int fea
           Integer.MAX_VALUE,
           Integer.MAX_VALUE,
           CONTINUATION_FEATURE | BATCHED_ACKNOWLEDGEMENT_FEATURE | FAILOVER_FEATURE);
+
+  private static final StatusExtension[] UNLIMITED_BY_FEATURES =
+      IntStream.range(0, 2 * REASON_CODE_FEATURE)
+          .mapToObj(features -> new StatusExtension(Integer.MAX_VALUE, Integer.MAX_VALUE, features))
+          .toArray(StatusExtension[]::new);
+
+  /** Allocates nothing for a battery that declares no limit. No argument may be negative. */
+  static StatusExtension of(int maxChargeWatts, int maxDischargeWatts, int features) {
+    return (maxChargeWatts & maxDischargeWatts) == Integer.MAX_VALUE
+            && features < UNLIMITED_BY_FEATURES.length
+        ? UNLIMITED_BY_FEATURES[features]
+        : new StatusExtension(maxChargeWatts, maxDischargeWatts, features);
+  }
 
   public boolean acceptsContinuations() {
     return (features & CONTINUATION_FEATURE) != 0;

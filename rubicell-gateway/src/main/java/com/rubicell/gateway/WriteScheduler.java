@@ -10,7 +10,6 @@ import com.rubicell.protocol.Environment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,7 +22,6 @@ import java.util.List;
 final class WriteScheduler implements BatterySink {
   private static final int SLICE_CONNECTION_COUNT = 24;
   private static final int RENEWAL_DELAY_MILLIS = 1000;
-  private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   /** Bounds the time for which one hub can extend a slice. */
   private static final int MAX_HUB_BATCH_SIZE = 1024;
@@ -43,8 +41,8 @@ final class WriteScheduler implements BatterySink {
   private final List<DeviceConnection> slice = new ArrayList<>();
   private final ArrayDeque<DeviceConnection> flushQueue = new ArrayDeque<>();
 
-  /** By device index. Scanning this array costs less than keeping a timer for each device. */
-  private long[] deadlinesMillis = new long[0];
+  /** By device index. */
+  private final DeadlineWheel deadlines = new DeadlineWheel();
 
   private final IntArrayList dueIndexes = new IntArrayList();
   private long tickMillis;
@@ -113,8 +111,7 @@ final class WriteScheduler implements BatterySink {
   public boolean isWriteImminent(BatterySession session) {
     Device device = devices.getDeviceByHandle(session.getHandle());
     return !device.isHub
-        && device.index < deadlinesMillis.length
-        && deadlinesMillis[device.index] <= tickMillis + RENEWAL_DELAY_MILLIS;
+        && deadlines.getDeadlineMillis(device.index) <= tickMillis + RENEWAL_DELAY_MILLIS;
   }
 
   @Override
@@ -163,19 +160,11 @@ final class WriteScheduler implements BatterySink {
 
   /** Writes the output of the device's subscriber after {@code delayMillis}. */
   void deferFlush(Device device, long delayMillis) {
-    int length = deadlinesMillis.length;
-    if (device.index >= length) {
-      deadlinesMillis = Arrays.copyOf(deadlinesMillis, device.index + 1024);
-      Arrays.fill(deadlinesMillis, length, deadlinesMillis.length, NO_DEADLINE);
-    }
-    deadlinesMillis[device.index] =
-        Math.min(deadlinesMillis[device.index], tickMillis + delayMillis);
+    deadlines.advanceDeadline(device.index, tickMillis + delayMillis);
   }
 
   void cancelDeferredFlush(Device device) {
-    if (device.index < deadlinesMillis.length) {
-      deadlinesMillis[device.index] = NO_DEADLINE;
-    }
+    deadlines.cancelDeadline(device.index);
   }
 
   /** Returns whether a fan-out is in progress, or other output has fallen behind. */
@@ -186,14 +175,9 @@ final class WriteScheduler implements BatterySink {
 
   void flushDeferred(long nowMillis, int grantAgeMillis) {
     tickMillis = nowMillis;
-    long dueMillis = grantAgeMillis >= MAX_DEFERRING_GRANT_AGE_MILLIS ? NO_DEADLINE - 1 : nowMillis;
+    long dueMillis = grantAgeMillis >= MAX_DEFERRING_GRANT_AGE_MILLIS ? Long.MAX_VALUE : nowMillis;
     isFanOutActive = false;
-    for (int index = 0; index < deadlinesMillis.length; index++) {
-      if (deadlinesMillis[index] <= dueMillis) {
-        deadlinesMillis[index] = NO_DEADLINE;
-        dueIndexes.add(index);
-      }
-    }
+    deadlines.removeDueIndexes(nowMillis, dueMillis, dueIndexes);
     // This loop has no unpredictable branch, so its cache misses overlap.
     for (int position = 0; position < dueIndexes.size(); position++) {
       Device device = devices.findDevice(dueIndexes.getInt(position));

@@ -73,6 +73,10 @@ public final class FanOutQueue {
     return selectClasses(isDeferred) != 0;
   }
 
+  boolean hasReadyRows() {
+    return queuedClasses >> minLinkClass != 0;
+  }
+
   boolean containsRow(int row) {
     return getRowClass(row) != NOT_QUEUED;
   }

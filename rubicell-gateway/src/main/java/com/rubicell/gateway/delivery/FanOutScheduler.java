@@ -1,6 +1,7 @@
 package com.rubicell.gateway.delivery;
 
 import com.rubicell.protocol.Environment;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +26,11 @@ final class FanOutScheduler {
   /** A held fan-out checks this often whether it may go on, which is about once for each class. */
   private static final long POLL_NANOS = 3_000_000;
 
+  // A region's key in a slice has its index, above that its due time, and then the deferred flag.
+  private static final int REGION_INDEX_BITS = 20;
+  private static final int REGION_INDEX_MASK = (1 << REGION_INDEX_BITS) - 1;
+  private static final long DEFERRED_KEY = 1L << 62;
+
   private final Environment environment;
   private final GatewayClock clock;
   private final BatterySink sink;
@@ -47,6 +53,7 @@ final class FanOutScheduler {
   private boolean isPollScheduled;
 
   // The state of the slice in progress.
+  private final LongHeapPriorityQueue regionKeys = new LongHeapPriorityQueue();
   private int remainingSessionCount;
   private int minLinkClass;
   private boolean isQueueTimeSlice;
@@ -122,9 +129,9 @@ final class FanOutScheduler {
   }
 
   private void scheduleRemainingWork() {
-    if (!queuedSessions.isEmpty() || findNextRegion() != null) {
+    if (!queuedSessions.isEmpty() || hasReadyRows()) {
       scheduleSlice();
-    } else if (hasUnpausedRows()) {
+    } else if (findWaitingRegion(0) >= 0) {
       schedulePoll();
     }
   }
@@ -144,53 +151,58 @@ final class FanOutScheduler {
   private void fillSlice(long nowMillis) {
     remainingSessionCount = MAX_SLICE_SESSION_COUNT;
     minLinkClass = burstHold.computeMinLinkClass(nowMillis);
-    for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
-      updateHold(regions.get(index), nowMillis);
-    }
+    orderRegions(nowMillis);
     // Otherwise resends that keep expiring would hold up regions that have had no time slice.
-    isQueueTimeSlice = !isQueueTimeSlice || findNextRegion() == null;
+    isQueueTimeSlice = !isQueueTimeSlice || regionKeys.isEmpty();
     while (isQueueTimeSlice && remainingSessionCount > 0 && !queuedSessions.isEmpty()) {
       serveQueuedSession(queuedSessions.removeFirst(), nowMillis);
     }
-    for (GatewayRegion region = findNextRegion();
-        region != null && remainingSessionCount > 0;
-        region = findNextRegion()) {
-      serveRegion(region, nowMillis);
+    while (remainingSessionCount > 0 && !regionKeys.isEmpty()) {
+      long key = regionKeys.dequeueLong();
+      serveRegion(
+          regions.get((int) key & REGION_INDEX_MASK),
+          /* isDeferred= */ key >= DEFERRED_KEY,
+          nowMillis);
     }
   }
 
-  /** Returns the region that is due first, preferring those in which a battery's power changes. */
-  private @Nullable GatewayRegion findNextRegion() {
-    GatewayRegion region = findEarliestRegion(/* isDeferred= */ false);
-    return region != null ? region : findEarliestRegion(/* isDeferred= */ true);
-  }
-
-  private @Nullable GatewayRegion findEarliestRegion(boolean isDeferred) {
-    GatewayRegion earliest = null;
+  /**
+   * Orders the regions by the time at which they are due, first for the rows whose power changes.
+   */
+  private void orderRegions(long nowMillis) {
+    regionKeys.clear();
     for (int index = findWaitingRegion(0); index >= 0; index = findWaitingRegion(index + 1)) {
       GatewayRegion region = regions.get(index);
-      if (region.queue.hasRows(isDeferred)
-          && !region.pause.isPaused()
-          && (earliest == null || region.queue.getDueMillis() < earliest.queue.getDueMillis())) {
-        earliest = region;
+      updateHold(region, nowMillis);
+      long key = region.queue.getDueMillis() << REGION_INDEX_BITS | index;
+      if (region.queue.hasRows(/* isDeferred= */ false)) {
+        regionKeys.enqueue(key);
+      }
+      if (region.queue.hasRows(/* isDeferred= */ true)) {
+        regionKeys.enqueue(DEFERRED_KEY | key);
       }
     }
-    return earliest;
   }
 
-  /** Returns the first index from {@code fromIndex} on of a region whose queue has rows, or -1. */
+  /**
+   * Returns the first index from {@code fromIndex} on of a region with rows and no pause, or -1.
+   */
   private int findWaitingRegion(int fromIndex) {
     int index = waitingRegionIndexes.nextSetBit(fromIndex);
-    while (index >= 0 && regions.get(index).queue.isEmpty()) {
-      waitingRegionIndexes.clear(index);
-      index = waitingRegionIndexes.nextSetBit(index);
+    for (; index >= 0; index = waitingRegionIndexes.nextSetBit(index + 1)) {
+      GatewayRegion region = regions.get(index);
+      if (region.queue.isEmpty()) {
+        waitingRegionIndexes.clear(index);
+      } else if (!region.pause.isPaused()) {
+        break;
+      }
     }
     return index;
   }
 
-  private boolean hasUnpausedRows() {
+  private boolean hasReadyRows() {
     int index = findWaitingRegion(0);
-    while (index >= 0 && regions.get(index).pause.isPaused()) {
+    while (index >= 0 && !regions.get(index).queue.hasReadyRows()) {
       index = findWaitingRegion(index + 1);
     }
     return index >= 0;
@@ -209,8 +221,7 @@ final class FanOutScheduler {
     }
   }
 
-  private void serveRegion(GatewayRegion region, long nowMillis) {
-    boolean isDeferred = !region.queue.hasRows(/* isDeferred= */ false);
+  private void serveRegion(GatewayRegion region, boolean isDeferred, long nowMillis) {
     while (remainingSessionCount > 0 && region.queue.hasRows(isDeferred)) {
       int row = region.queue.pollRow(isDeferred);
       if (serveRow(region.table.findSession(row), nowMillis)) {

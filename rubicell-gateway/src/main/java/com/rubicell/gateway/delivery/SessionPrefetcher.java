@@ -78,6 +78,7 @@ public final class SessionPrefetcher {
         + (session.identity.hasConflict(0) ? 1 : 0)
         + table.statusDeadlinesMillis[session.row]
         + table.states[session.row]
+        + session.region.totals.meteredWatts
         + (table.hasFlag(session.row, SessionTable.IDLE) ? 1 : 0);
   }
 }

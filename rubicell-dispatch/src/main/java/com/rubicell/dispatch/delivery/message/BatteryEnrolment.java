@@ -38,8 +38,9 @@ public record BatteryEnrolment(
   public record FormerRating(
       long lastSecond, int maxChargeWatts, int maxDischargeWatts, @Since(3) String hubId) {}
 
-  /** Shares the empty list, so that checking a reading touches no other object. */
+  /** Shares the empty list and the hub id, which would otherwise lie beside each session. */
   public BatteryEnrolment {
+    hubId = hubId.intern();
     formerRatings = List.copyOf(formerRatings);
   }
 

@@ -69,9 +69,14 @@ A wrong guess: an earlier profile blamed `WindowSums.assessSlot` and the saving 
 One run of `whole-period` had a shuffled fleet, one settler and an archive directory, on 16 shared CPUs. From the seal to the published statement took 5.9 s, and archiving 120 s.
 On 8 of those CPUs, `export` took 42.6 s, with 48 CPU s in the client, 57 in the api node and 76 in the settler. `verify` took 42.8 s and 205 CPU s. Together they miss the target of 60 s.
 
+## On an idle machine
+
+At `19f9d706`, the servers had 24 CPUs and the commands the other 8. The statement followed the seal after 9.2 s, and archiving took 80 s. `verify` took 23 to 26 s in six runs.
+The first two exports took 40 and 45 s, and the next two 24 and 25 s. In the first, the settler used 77 CPU s, where serving takes about 12. The scrubber read a whole seal at once, and only then paused for its rate.
+It now pauses between files. The disk was also near the settler's reserve, so the evictor checked the archive meanwhile.
+
 ## Left as it is
 
 - `ReproducedFiles` computes one correction at a time, on all replay threads, in 1.2 s. An export asks for one bundle at a time.
 - `export` and `verify` do not overlap.
 - Three settlers upload the same files in the same order, so the archive can receive each three times.
-- The scrubber reads a whole seal at once, and then pauses to keep its average rate. After the first seal, that coincides with the first export.

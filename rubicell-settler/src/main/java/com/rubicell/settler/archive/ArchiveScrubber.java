@@ -21,6 +21,10 @@ public final class ArchiveScrubber {
   private final ArchiveWriter writer;
   private final Queue<Pass> passes;
   private final Queue<StoredFile> lostFiles = new ArrayDeque<>();
+
+  /** The rest of the current seal, which can have gigabytes. */
+  private final Queue<StoredFile> uncheckedFiles = new ArrayDeque<>();
+
   private long lastSeenSeal;
   private long creditBytes;
 
@@ -56,23 +60,28 @@ public final class ArchiveScrubber {
       writer.writeFile(lostFiles.remove(), /* isRepair= */ true);
     }
     creditBytes = Math.min(0, creditBytes) + allowanceBytes;
-    while (creditBytes > 0 && passes.stream().anyMatch(pass -> pass.remainingCount > 0)) {
+    while (creditBytes > 0) {
+      if (!uncheckedFiles.isEmpty()) {
+        checkFile(uncheckedFiles.remove());
+        continue;
+      }
+      if (passes.stream().allMatch(pass -> pass.remainingCount == 0)) {
+        return;
+      }
       Pass pass = passes.remove();
       passes.add(pass);
       if (pass.remainingCount > 0) {
-        checkSeal(pass.takeNextSeal());
+        startSeal(pass.takeNextSeal());
       }
     }
   }
 
-  private void checkSeal(long sealNumber) throws IOException {
+  private void startSeal(long sealNumber) throws IOException {
     for (Manifest manifest : catalog.listManifests(sealNumber)) {
       if (archiver.isArchived(manifest.computeId())) {
         creditBytes -= MIN_OBJECT_BYTES;
         if (writer.hasManifest(manifest)) {
-          for (StoredFile file : manifest.listAllFiles()) {
-            checkFile(file);
-          }
+          uncheckedFiles.addAll(manifest.listAllFiles());
         } else {
           writer.writeManifest(manifest, /* isRepair= */ true);
         }

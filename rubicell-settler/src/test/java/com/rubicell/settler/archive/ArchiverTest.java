@@ -69,6 +69,23 @@ class ArchiverTest {
   }
 
   @Test
+  void scrubberPausesBetweenTheFilesOfASeal() throws IOException {
+    List<StoredFile> files = List.of(store.writeFile("a", 1 << 20), store.writeFile("b", 1 << 20));
+    store.completeSeal(files);
+    store.archiveAllSeals();
+    for (StoredFile file : files) {
+      Files.delete(archive.resolvePath(file.path()));
+    }
+
+    store.storage.scrubber().checkArchive(1 << 20);
+    assertTrue(archive.hasIntactFile(files.getFirst()));
+    assertFalse(archive.hasIntactFile(files.getLast()));
+
+    store.storage.scrubber().checkArchive(1 << 20);
+    assertTrue(archive.hasIntactFile(files.getLast()));
+  }
+
+  @Test
   void refusesADamagedArchivedFile() throws IOException {
     store.archiveAllSeals();
     store.evictAfterIdleTimeout();

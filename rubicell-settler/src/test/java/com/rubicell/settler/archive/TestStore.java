@@ -60,14 +60,26 @@ public final class TestStore {
   }
 
   public StoredFile completeNextSeal(int sizeBytes, Long... correctedPeriods) throws IOException {
+    StoredFile file = writeFile("file", sizeBytes);
+    completeSeal(List.of(file), correctedPeriods);
+    return file;
+  }
+
+  /** Writes a file of the next seal. */
+  StoredFile writeFile(String name, int sizeBytes) throws IOException {
     long sealNumber = catalog.getLastCompleteSeal() + 1;
     byte[] content = new byte[sizeBytes];
     new Random(sealNumber).nextBytes(content);
     var file =
         new StoredFile(
-            SealFiles.getPath(sealNumber, "file"), sizeBytes, Digest.compute(content).toHex());
+            SealFiles.getPath(sealNumber, name), sizeBytes, Digest.compute(content).toHex());
     Files.createDirectories(directory.resolve(file.path()).getParent());
     Files.write(directory.resolve(file.path()), content);
+    return file;
+  }
+
+  void completeSeal(List<StoredFile> files, Long... correctedPeriods) throws IOException {
+    long sealNumber = catalog.getLastCompleteSeal() + 1;
     var checkpoint = new Checkpoint("test", 0, MerkleFrontier.EMPTY.computeRootHash(), sealNumber);
     var signature =
         SignedCheckpoint.NoteSignature.create(
@@ -82,11 +94,10 @@ public final class TestStore {
             frontier,
             frontier,
             checkpointText,
-            List.of(file),
+            files,
             List.of(),
             List.of(correctedPeriods)));
     catalog.completeSeal(sealNumber);
-    return file;
   }
 
   public void archiveAllSeals() throws IOException {

@@ -1,5 +1,6 @@
 package com.rubicell.metering;
 
+import com.rubicell.model.reading.ReadingBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,10 @@ final class CommittedReadings {
 
   void addReading(int batteryIndex, long second) {
     resident.addReading(batteryIndex, second);
+  }
+
+  void addBatch(ReadingBatch batch, long periodStartSecond) {
+    resident.addBatch(batch, periodStartSecond);
   }
 
   ReadingSet copyResidentSet() {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class EarlyReadingSet {
 
   int getReadingCount() {
     return readings.size();
+  }
+
+  IntStream streamBatteryIndexes() {
+    return readings.stream().mapToInt(EarlyReading::batteryIndex);
   }
 
   boolean hasReadingBefore(long endSecond) {

@@ -132,14 +132,10 @@ public final class MeteringStateMachine implements StateMachine {
   private void applyBatch(Entry entry) {
     batch.decode(entry.payload(), periodSeconds);
     long periodStartSecond = entry.header().period() * periodSeconds;
-    for (int row = 0; row < batch.getReadingCount(); row++) {
-      int batteryIndex = batch.getBatteryIndexes()[row];
-      long second = periodStartSecond + batch.getSecondOffsets()[row];
-      if (batch.isEarly()) {
-        batchedEarlyReadings.addReading(batteryIndex, second);
-      } else {
-        committedReadings.addReading(batteryIndex, second);
-      }
+    if (batch.isEarly()) {
+      batchedEarlyReadings.addBatch(batch, periodStartSecond);
+    } else {
+      committedReadings.addBatch(batch, periodStartSecond);
     }
     batchedEarlyReadings.discardClosedIntervalsIfFull();
   }

@@ -3,16 +3,30 @@ package com.rubicell.metering;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The readings that a shard's leader has yet to append, in one batch for each period and rank. */
 final class OpenBatches {
+  /** Live readings and a recent backlog span two periods. */
+  private static final int MAX_SPARE_BUILDER_COUNT = 2;
+
   private final int periodSeconds;
   private final Long2ObjectMap<ReadingBatchBuilder> builderByPeriod =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<ReadingBatchBuilder> earlyBuilderByPeriod =
       new Long2ObjectLinkedOpenHashMap<>();
   private int readingCount;
+
+  /** Emptied builders, whose arrays the next batches reuse. */
+  private final Queue<ReadingBatchBuilder> spareBuilders = new ArrayDeque<>();
+
+  /** The builder of the last reading that was not early, which nearly every reading shares. */
+  private @Nullable ReadingBatchBuilder lastBuilder;
+
+  private long lastStartSecond;
 
   OpenBatches(int periodSeconds) {
     this.periodSeconds = periodSeconds;
@@ -24,15 +38,30 @@ final class OpenBatches {
 
   void addReading(ReadingUpload upload, int row) {
     long second = upload.seconds()[row];
-    long period = second / periodSeconds;
-    (upload.isEarly(row) ? earlyBuilderByPeriod : builderByPeriod)
-        .computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
-        .addReading(
-            upload.batteryIndexes()[row],
-            (int) (second - period * periodSeconds),
-            upload.energyJoules()[row],
-            upload.instructionIndexes()[row]);
+    ReadingBatchBuilder builder = lastBuilder;
+    if (builder == null
+        || second < lastStartSecond
+        || second >= lastStartSecond + periodSeconds
+        || upload.isEarly(row)) {
+      long period = second / periodSeconds;
+      builder =
+          upload.isEarly(row)
+              ? earlyBuilderByPeriod.computeIfAbsent(period, (long _) -> new ReadingBatchBuilder())
+              : builderByPeriod.computeIfAbsent(period, (long _) -> takeSpareBuilder());
+      lastBuilder = upload.isEarly(row) ? null : builder;
+      lastStartSecond = period * periodSeconds;
+    }
+    builder.addReading(
+        upload.batteryIndexes()[row],
+        (int) (second - lastStartSecond),
+        upload.energyJoules()[row],
+        upload.instructionIndexes()[row]);
     readingCount++;
+  }
+
+  private ReadingBatchBuilder takeSpareBuilder() {
+    ReadingBatchBuilder builder = spareBuilders.poll();
+    return builder == null ? new ReadingBatchBuilder() : builder;
   }
 
   /**
@@ -43,6 +72,13 @@ final class OpenBatches {
     earlyBuilderByPeriod.forEach(
         (period, builder) -> consumer.accept(builder.encodeEarly(), period));
     builderByPeriod.forEach((period, builder) -> consumer.accept(builder.encode(), period));
+    for (ReadingBatchBuilder builder : builderByPeriod.values()) {
+      if (spareBuilders.size() < MAX_SPARE_BUILDER_COUNT) {
+        builder.clear();
+        spareBuilders.add(builder);
+      }
+    }
+    lastBuilder = null;
     builderByPeriod.clear();
     earlyBuilderByPeriod.clear();
     readingCount = 0;

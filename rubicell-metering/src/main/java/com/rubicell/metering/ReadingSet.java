@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,18 @@ final class ReadingSet {
   /** The batteries whose array no copy shares. */
   private final BitSet exclusiveBatteries = new BitSet();
 
+  /**
+   * The closed interval that the last insertion extended, as a sorted backlog will again: its
+   * battery or -1, its exclusive array, and the position of its end.
+   */
+  private int cursorBatteryIndex = -1;
+
+  private long[] cursorArray = new long[0];
+  private int cursorPosition;
+
+  @SuppressWarnings("unused") // The store keeps the compiler from removing the prefetches.
+  private long prefetchSum;
+
   private long gapCount;
   private int oversizedBatteryCount;
 
@@ -64,6 +77,20 @@ final class ReadingSet {
   /** Returns whether some battery has so many intervals that inserting one is slow. */
   boolean hasOversizedBattery() {
     return oversizedBatteryCount > 0;
+  }
+
+  IntStream streamBatteryIndexes() {
+    return IntStream.range(0, arrayByBattery.length).filter(index -> arrayByBattery[index] != null);
+  }
+
+  /** Loads the batteries' newest intervals in one loop, in which the cache misses overlap. */
+  void prefetchBatteries(int[] batteryIndexes) {
+    long[] ends = endByBattery;
+    long sum = 0;
+    for (int batteryIndex : batteryIndexes) {
+      sum += batteryIndex < ends.length ? ends[batteryIndex] : 0;
+    }
+    prefetchSum = sum;
   }
 
   /** Returns false if {@link #removeClosedIntervals} may have removed the pair. */
@@ -103,12 +130,30 @@ final class ReadingSet {
     }
   }
 
+  void addBatch(ReadingBatch batch, long periodStartSecond) {
+    int[] batteryIndexes = batch.getBatteryIndexes();
+    int[] secondOffsets = batch.getSecondOffsets();
+    for (int row = 0; row < batch.getReadingCount(); row++) {
+      addReading(batteryIndexes[row], periodStartSecond + secondOffsets[row]);
+    }
+  }
+
   /** Adds a pair, and returns false if it was present. {@code second} must not be negative. */
   boolean addReading(int batteryIndex, long second) {
     if (second > 0 && batteryIndex < endByBattery.length && second == endByBattery[batteryIndex]) {
       endByBattery[batteryIndex]++;
       return true;
     }
+    if (batteryIndex == cursorBatteryIndex
+        && second == cursorArray[cursorPosition]
+        && second + 1 < cursorArray[cursorPosition + 1]) {
+      cursorArray[cursorPosition]++;
+      return true;
+    }
+    return insertReading(batteryIndex, second);
+  }
+
+  private boolean insertReading(int batteryIndex, long second) {
     long[] array = getWritableArray(batteryIndex);
     int size = (int) array[SIZE];
     int position = findBoundAbove(array, size, second);
@@ -117,10 +162,16 @@ final class ReadingSet {
     }
     boolean extendsPrevious = position > FIRST_BOUND && array[position - 1] == second;
     boolean extendsNext = position < size && array[position] == second + 1;
+    cursorBatteryIndex = -1;
     if (extendsPrevious && extendsNext) {
       removeBounds(batteryIndex, array, position - 1);
     } else if (extendsPrevious) {
       array[position - 1]++;
+      if (position < size) {
+        cursorBatteryIndex = batteryIndex;
+        cursorArray = array;
+        cursorPosition = position - 1;
+      }
     } else if (extendsNext) {
       array[position]--;
     } else {
@@ -152,6 +203,7 @@ final class ReadingSet {
     }
     gapCount = 0;
     oversizedBatteryCount = 0;
+    cursorBatteryIndex = -1;
   }
 
   ReadingSet createCopy() {
@@ -161,6 +213,7 @@ final class ReadingSet {
     copy.gapCount = gapCount;
     copy.oversizedBatteryCount = oversizedBatteryCount;
     exclusiveBatteries.clear();
+    cursorBatteryIndex = -1;
     return copy;
   }
 

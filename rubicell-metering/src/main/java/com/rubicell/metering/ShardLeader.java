@@ -12,17 +12,13 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +44,14 @@ final class ShardLeader {
   /** Bounds the time for which encoding or applying one batch occupies the node thread. */
   private static final int MAX_BATCH_READINGS = 1 << 17;
 
-  /** Backlog is rejected beyond this many uncommitted readings, which bounds a live one's wait. */
-  static final int MAX_UNCOMMITTED_FOR_BACKLOG = 1 << 20;
+  /** A few milliseconds of the node thread. */
+  private static final int SLICE_READING_COUNT = 1 << 14;
+
+  /** Backlog waits beyond this many uncommitted readings, which bounds a live one's wait. */
+  private static final int MAX_UNCOMMITTED_FOR_BACKLOG = 1 << 20;
+
+  /** Bounds what a new leader must apply before it serves. */
+  private static final int MAX_UNCOMMITTED_READINGS = 2 * MAX_UNCOMMITTED_FOR_BACKLOG;
 
   /** An early reading waits for the cut of its period, unless more than this many wait. */
   private static final int MAX_EARLY_COUNT_UNTIL_CUT = EarlyReadingSet.MAX_READING_COUNT / 2;
@@ -64,12 +66,12 @@ final class ShardLeader {
 
   private record AppendedBatch(
       long lastIndex,
-      long[] readingKeys,
+      List<Payload> payloads,
       int batchedCount,
       int earlyReadingCount,
       List<Response> responses) {}
 
-  private record UploadKey(NodeId gateway, long uploadId) {}
+  private record Payload(byte[] bytes, long period) {}
 
   /** An upload whose {@code rows}, ascending by their {@code keys}, may be in the store. */
   private record Search(
@@ -81,8 +83,14 @@ final class ShardLeader {
   private final OpenBatches openBatches;
   private final List<Response> openResponses = new ArrayList<>();
   private final Queue<AppendedBatch> appendedBatches = new ArrayDeque<>();
-  private final LongArrayList openKeys = new LongArrayList();
-  private final Set<UploadKey> uploadsInSearch = new HashSet<>();
+  private final UploadInbox inbox = new UploadInbox();
+  private final int periodSeconds;
+
+  /**
+   * Includes every battery that has an early value, so that the others' readings need no search.
+   */
+  private final BitSet earlyBatteryIndexes = new BitSet();
+
   private final EarlyReadingSet earlyReadings;
   private final ReadingSet batchedEarlyReadings;
   private final List<EarlyReading> openEarlyReadings = new ArrayList<>();
@@ -101,6 +109,9 @@ final class ShardLeader {
   private long uncommittedReadingCount;
   private long appliedIndex;
   private @Nullable Cancellable appendTimer;
+  private @Nullable Cancellable sliceTimer;
+  private boolean isReleaseInSearch;
+  private boolean hasTermEnded;
 
   ShardLeader(
       Environment environment,
@@ -120,24 +131,63 @@ final class ShardLeader {
     this.store = store;
     this.appliedIndex = appliedIndex;
     this.pageOutIndex = appliedIndex;
+    this.periodSeconds = periodSeconds;
+    earlyReadings.streamBatteryIndexes().forEach(earlyBatteryIndexes::set);
+    batchedEarlyReadings.streamBatteryIndexes().forEach(earlyBatteryIndexes::set);
   }
 
   void handleUpload(NodeId gateway, ReadingUpload upload) {
-    if (uploadsInSearch.contains(new UploadKey(gateway, upload.uploadId()))) {
+    if (inbox.isUnanswered(gateway, upload.uploadId())) {
       return;
     }
-    Admission admission =
-        upload.backlog() && uncommittedReadingCount >= MAX_UNCOMMITTED_FOR_BACKLOG
-            ? Admission.OVERLOADED
-            : journal.getAdmission();
+    Admission admission = journal.getAdmission();
     if (admission != Admission.OPEN) {
-      environment.send(gateway, new UploadRejected(upload.uploadId(), admission));
-      return;
+      rejectUpload(gateway, upload, admission);
+    } else if (inbox.offerUpload(gateway, upload)) {
+      scheduleSlice();
+    } else {
+      rejectUpload(gateway, upload, Admission.OVERLOADED);
     }
-    acceptUpload(gateway, upload);
-    if (earlyReadings.getReadingCount() > MAX_EARLY_COUNT_UNTIL_CUT) {
-      releaseEarlyReadings(journal.getNextEntryTimeMillis() / 1000 - EARLY_READING_DELAY_SECONDS);
+  }
+
+  private void rejectUpload(NodeId gateway, ReadingUpload upload, Admission reason) {
+    inbox.recordAnswer(gateway, upload.uploadId());
+    environment.send(gateway, new UploadRejected(upload.uploadId(), reason));
+  }
+
+  private void scheduleSlice() {
+    if (sliceTimer == null && inbox.hasWaitingUploads()) {
+      sliceTimer = environment.schedule(1, this::acceptSlice);
     }
+  }
+
+  /**
+   * The node thread reads its sockets and applies an entry between two slices. So commits keep up
+   * with appends, and peers hear from this replica, however many uploads wait.
+   */
+  private void acceptSlice() {
+    sliceTimer = null;
+    int readingCount = 0;
+    while (readingCount < SLICE_READING_COUNT) {
+      UploadInbox.Item item =
+          uncommittedReadingCount < MAX_UNCOMMITTED_READINGS
+              ? inbox.pollUpload(uncommittedReadingCount < MAX_UNCOMMITTED_FOR_BACKLOG)
+              : null;
+      if (item == null) {
+        return; // An upload or a commit schedules the next slice.
+      }
+      Admission admission = journal.getAdmission();
+      if (admission != Admission.OPEN) {
+        rejectUpload(item.gateway(), item.upload(), admission);
+        continue;
+      }
+      acceptUpload(item.gateway(), item.upload());
+      readingCount += item.upload().getReadingCount();
+      if (earlyReadings.getReadingCount() > MAX_EARLY_COUNT_UNTIL_CUT) {
+        releaseEarlyReadings(journal.getNextEntryTimeMillis() / 1000 - EARLY_READING_DELAY_SECONDS);
+      }
+    }
+    scheduleSlice();
   }
 
   /** Moves one upload of early readings before {@code endSecond}, unless a move is uncommitted. */
@@ -146,7 +196,7 @@ final class ShardLeader {
     if (earlyReadings.hasReadingBefore(endSecond)
         && openRemovals.isEmpty()
         && lastRemovalIndex <= appliedIndex
-        && uploadsInSearch.stream().noneMatch(key -> key.gateway().equals(self))) {
+        && !isReleaseInSearch) {
       acceptUpload(self, earlyReadings.createUpload(endSecond));
     }
   }
@@ -156,13 +206,18 @@ final class ShardLeader {
     var duplicateRows = new BitSet();
     boolean isRelease = gateway.equals(environment.getNodeId());
     var pagedRows = new IntArrayList();
+    acceptedReadings.prefetchBatteries(upload.batteryIndexes());
     for (int row : upload.listRowsInProcessingOrder()) {
       int batteryIndex = upload.batteryIndexes()[row];
+      if (upload.isEarly(row)) {
+        earlyBatteryIndexes.set(batteryIndex);
+      }
       long second = upload.seconds()[row];
       boolean isNewEarly = upload.isEarly(row) && !isRelease;
       boolean hasEarlyValue =
-          earlyReadings.findReading(batteryIndex, second) != null
-              || batchedEarlyReadings.containsReading(batteryIndex, second);
+          earlyBatteryIndexes.get(batteryIndex)
+              && (earlyReadings.findReading(batteryIndex, second) != null
+                  || batchedEarlyReadings.containsReading(batteryIndex, second));
       if (!upload.backlog()
           && detectOtherSource(gateway, batteryIndex, second, isNewEarly, hasEarlyValue)) {
         duplicateRows.set(row);
@@ -225,6 +280,10 @@ final class ShardLeader {
 
   /** Starts again from {@code committedReadings}, from which the entry paged intervals out. */
   void handlePageOut(long entryIndex, ReadingSet committedReadings) {
+    // Only appended readings can be restored.
+    if (openBatches.getReadingCount() > 0) {
+      appendBatch();
+    }
     pageOutIndex = entryIndex;
     acceptedReadings = committedReadings;
     lacksUncommittedReadings = true;
@@ -239,41 +298,48 @@ final class ShardLeader {
       return;
     }
     lacksUncommittedReadings = false;
-    LongStream.concat(
-            appendedBatches.stream().flatMapToLong(batch -> LongStream.of(batch.readingKeys())),
-            openKeys.longStream())
+    var batch = new ReadingBatch();
+    appendedBatches.stream()
+        .flatMap(appended -> appended.payloads().stream())
         .forEach(
-            key ->
-                acceptedReadings.addReading(
-                    ReadingKeys.getBatteryIndex(key), ReadingKeys.getSecond(key)));
+            payload -> {
+              batch.decode(payload.bytes(), periodSeconds);
+              if (!batch.isEarly()) {
+                acceptedReadings.addBatch(batch, payload.period() * periodSeconds);
+              }
+            });
   }
 
   void handleEntryApplied(long index) {
     appliedIndex = index;
     sendCommittedResponses();
+    scheduleSlice();
   }
 
   void endTerm() {
     cancelAppendTimer();
-    uploadsInSearch.clear();
+    if (sliceTimer != null) {
+      sliceTimer.cancel();
+    }
+    hasTermEnded = true;
   }
 
   private void searchStore(Search search, long afterIndex) {
-    var uploadKey = new UploadKey(search.gateway(), search.upload().uploadId());
-    uploadsInSearch.add(uploadKey);
+    boolean isRelease = search.gateway().equals(environment.getNodeId());
+    isReleaseInSearch |= isRelease;
     long searchedIndex = pageOutIndex;
     store.searchKeys(
         search.keys(),
         afterIndex,
         result -> {
-          if (!uploadsInSearch.remove(uploadKey)) {
+          if (hasTermEnded) {
             return;
           }
+          isReleaseInSearch &= !isRelease;
           if (result.isPresent()) {
             finishSearch(search, searchedIndex, result.get());
-          } else if (!search.gateway().equals(environment.getNodeId())) {
-            environment.send(
-                search.gateway(), new UploadRejected(uploadKey.uploadId(), Admission.OVERLOADED));
+          } else if (!isRelease) {
+            rejectUpload(search.gateway(), search.upload(), Admission.OVERLOADED);
           }
         });
   }
@@ -330,9 +396,7 @@ final class ShardLeader {
           || !batchedEarlyReadings.addReading(batteryIndex, second)) {
         return false;
       }
-    } else if (acceptedReadings.addReading(batteryIndex, second)) {
-      openKeys.add(upload.getKey(row));
-    } else {
+    } else if (!acceptedReadings.addReading(batteryIndex, second)) {
       return false;
     }
     openBatches.addReading(upload, row);
@@ -343,19 +407,23 @@ final class ShardLeader {
   private void appendBatch() {
     cancelAppendTimer();
     int batchedCount = openBatches.getReadingCount();
+    var payloads = new ArrayList<Payload>();
     openBatches.drainBatches(
-        (payload, period) -> journal.append(ReadingBatch.ENTRY_TYPE, period, payload));
+        (payload, period) -> {
+          journal.append(ReadingBatch.ENTRY_TYPE, period, payload);
+          payloads.add(new Payload(payload, period));
+        });
     batchedEarlyReadings.discardClosedIntervalsIfFull();
     appendEarlyReadingChange();
     appendedBatches.add(
         new AppendedBatch(
             journal.getNextIndex() - 1,
-            openKeys.toLongArray(),
+            payloads,
             batchedCount,
             openEarlyReadings.size(),
             List.copyOf(openResponses)));
     openResponses.clear();
-    openKeys.clear();
+
     openEarlyReadings.clear();
     openRemovals.clear();
     sendCommittedResponses();
@@ -380,9 +448,10 @@ final class ShardLeader {
       AppendedBatch batch = appendedBatches.remove();
       uncommittedReadingCount -= batch.batchedCount();
       uncommittedEarlyCount -= batch.earlyReadingCount();
-      batch
-          .responses()
-          .forEach(response -> environment.send(response.gateway(), response.message()));
+      for (Response response : batch.responses()) {
+        inbox.recordAnswer(response.gateway(), response.message().uploadId());
+        environment.send(response.gateway(), response.message());
+      }
     }
   }
 }

@@ -19,6 +19,9 @@ final class UploadQueue {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final long REJECTION_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A leader must decode an upload to reject it. */
+  private static final int MAX_BACKOFF_DOUBLING_COUNT = 4;
+
   /** The slot of a row that its submission no longer waits for. */
   static final int NO_SLOT = -1;
 
@@ -28,6 +31,11 @@ final class UploadQueue {
     final int[] slotByRow;
     int sendCount;
     private long nextSendNanos;
+
+    /** Orders the last sends, and is 0 unless the present leader may hold the upload. */
+    private long sendSequence;
+
+    private int rejectionCount;
     private boolean isReleased;
 
     private PendingUpload(ReadingUpload message, int[] slotByRow, long nextSendNanos) {
@@ -44,6 +52,7 @@ final class UploadQueue {
   private final BitSet openEarlyRows = new BitSet();
   private final Map<Long, PendingUpload> uploadById = new LinkedHashMap<>();
   private long nextUploadId;
+  private long lastSendSequence;
   private int readingCount;
   private int silentTickCount;
 
@@ -100,6 +109,7 @@ final class UploadQueue {
       if (upload.isReleased && nowNanos - upload.nextSendNanos >= 0) {
         upload.nextSendNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
         upload.sendCount++;
+        upload.sendSequence = ++lastSendSequence;
         environment.send(leader, upload.message);
       }
       windowReadingCount += upload.slotByRow.length;
@@ -124,13 +134,21 @@ final class UploadQueue {
   void markAllUploadsDue() {
     releaseReadings();
     long nowNanos = environment.getMonotonicNanos();
-    uploadById.values().forEach(upload -> upload.nextSendNanos = nowNanos);
+    for (PendingUpload upload : uploadById.values()) {
+      upload.nextSendNanos = nowNanos;
+      upload.sendSequence = 0;
+      upload.rejectionCount = 0;
+    }
   }
 
   void scheduleRetry(long uploadId) {
     PendingUpload upload = uploadById.get(uploadId);
     if (upload != null) {
-      upload.nextSendNanos = environment.getMonotonicNanos() + REJECTION_BACKOFF_NANOS;
+      upload.nextSendNanos =
+          environment.getMonotonicNanos()
+              + (REJECTION_BACKOFF_NANOS
+                  << Math.min(upload.rejectionCount++, MAX_BACKOFF_DOUBLING_COUNT));
+      upload.sendSequence = 0;
     }
   }
 
@@ -139,9 +157,20 @@ final class UploadQueue {
     PendingUpload upload = uploadById.remove(uploadId);
     if (upload != null) {
       readingCount -= upload.slotByRow.length;
+      postponeResends(upload);
       silentTickCount = 0;
     }
     return upload;
+  }
+
+  /** A leader answers in order, so the uploads that followed {@code answered} wait there. */
+  private void postponeResends(PendingUpload answered) {
+    long timeoutNanos = environment.getMonotonicNanos() + RESPONSE_TIMEOUT_NANOS;
+    for (PendingUpload upload : uploadById.values()) {
+      if (upload.sendSequence > answered.sendSequence) {
+        upload.nextSendNanos = timeoutNanos;
+      }
+    }
   }
 
   private void closeUpload() {

@@ -16,6 +16,7 @@ import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.testkit.NetworkConditions;
+import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.SimulatedNetwork;
 import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
 import java.time.Duration;
@@ -54,6 +55,28 @@ class MeteringTest {
 
     assertEquals(all.subList(0, 30), fixture.readJournal(0));
     assertEquals(all.subList(30, 60), fixture.readJournal(1));
+  }
+
+  @Test
+  void leaderIgnoresAResendOfAnUnansweredUpload() {
+    NodeId leader = fixture.waitForLeader(0);
+    SimulatedEnvironment gateway = fixture.simulation.startNode(NodeId.of(NodeRole.GATEWAY, 1));
+    var answers = new ArrayList<UploadCommitted>();
+    gateway.registerHandler(
+        UploadCommitted.class, Set.of(NodeRole.METERING), (_, answer) -> answers.add(answer));
+    var columns = new ReadingColumns();
+    columns.addReading(0, START_SECOND, 1, 0);
+    ReadingUpload upload = columns.createUpload(7, /* backlog= */ false, new long[0]);
+
+    gateway.send(leader, upload);
+    gateway.send(leader, upload);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(1, answers.size());
+
+    gateway.send(leader, upload);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(
+        List.of(0, 1), answers.stream().map(answer -> answer.duplicateRows().length).toList());
   }
 
   @Test

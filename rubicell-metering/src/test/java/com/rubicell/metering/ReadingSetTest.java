@@ -48,6 +48,20 @@ class ReadingSetTest {
   }
 
   @Test
+  void ascendingSecondsFillAGapWithoutChangingACopy() {
+    var set = new ReadingSet();
+    LongStream.of(10, 11, 30, 12, 13).forEach(second -> set.addReading(0, second));
+    ReadingSet copy = set.createCopy();
+
+    LongStream.range(14, 30).forEach(second -> assertTrue(set.addReading(0, second)));
+
+    assertFalse(set.addReading(0, 30));
+    assertEquals(0, set.getGapCount());
+    assertTrue(copy.containsReading(0, 13));
+    assertFalse(copy.containsReading(0, 14));
+  }
+
+  @Test
   void rejectsMalformedSnapshots() {
     for (long[] words :
         new long[][] {{1L << 30, 2, 0}, {-1, 2, 0}, {0}, {0, 4, 0, 1}, {0, 3, 0, 1}}) {

@@ -25,6 +25,8 @@ public final class ReadingBatchBuilder {
   private final IntArrayList instructionCodes = new IntArrayList();
   private final LongArrayList instructionByCode = new LongArrayList();
   private final Long2IntOpenHashMap codeByInstruction = new Long2IntOpenHashMap();
+  private long lastInstructionIndex = -1;
+  private int lastCode;
 
   /** Adds one of at most {@link ReadingBatch#MAX_READING_COUNT} readings. Duplicates are kept. */
   public void addReading(
@@ -42,20 +44,34 @@ public final class ReadingBatchBuilder {
       throw new IllegalStateException(
           "a batch holds at most " + ReadingBatch.MAX_READING_COUNT + " readings");
     }
-    int code = codeByInstruction.getOrDefault(instructionIndex, -1);
-    if (code < 0) {
-      code = instructionByCode.size();
-      codeByInstruction.put(instructionIndex, code);
-      instructionByCode.add(instructionIndex);
+    if (instructionIndex != lastInstructionIndex) {
+      lastInstructionIndex = instructionIndex;
+      lastCode = codeByInstruction.getOrDefault(instructionIndex, -1);
+      if (lastCode < 0) {
+        lastCode = instructionByCode.size();
+        codeByInstruction.put(instructionIndex, lastCode);
+        instructionByCode.add(instructionIndex);
+      }
     }
     batteryIndexes.add(batteryIndex);
     secondOffsets.add(secondOffset);
     energies.add(energyJoules);
-    instructionCodes.add(code);
+    instructionCodes.add(lastCode);
   }
 
   public int getReadingCount() {
     return batteryIndexes.size();
+  }
+
+  /** Removes all readings, and keeps the capacity. */
+  public void clear() {
+    batteryIndexes.clear();
+    secondOffsets.clear();
+    energies.clear();
+    instructionCodes.clear();
+    instructionByCode.clear();
+    codeByInstruction.clear();
+    lastInstructionIndex = -1;
   }
 
   /** Like {@link #encode}, for readings that arrived before their seconds. */

@@ -100,6 +100,11 @@ The workload is that of the first run, and no machine was replaced or left out. 
 | Reconnection of 99% of a host's lost batteries | 8.4 s | 17; 25; over 110 s, and 11 s on the best host. The second slowest took 34 s | Of a gateway's core in the first 20 s: 0.21 computing, 0.22 sending, 0.26 handshakes, 0.09 compiling and collecting. Handshakes waited for the CPU | Slower machines, and withheld CPU. The last is the host that connected late |
 | An instruction in the 20 s after the return | 7; 95 ms | 46; 270 ms | Slowest: barrier 236 | Cold gateways report late |
 
+## On selected machines
+
+Three questions are left, and need separate hosts. Does the reconnection meet 15 s on machines that have their CPU, once the simulators have enough file descriptors? How long does each hop of an acknowledgement take on this network?
+Do the cheaper handshakes and sessions show at full size?
+
 ## What stands in the way
 
 | Measure | Against its limit | The obstacle, and the measurement |

@@ -1,14 +1,12 @@
 package com.rubicell.audit;
 
 import com.rubicell.client.operator.ApiClient;
-import com.rubicell.security.Credentials;
 import com.rubicell.verifier.ProcessExit;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,6 +41,6 @@ public final class AuditMain extends AuditStatementsCommand {
         throw new IllegalArgumentException("--api needs an https:// URL, but was " + endpoint);
       }
     }
-    return new ApiClient(endpoints, Optional.of(Credentials.load(credentialsDirectory)));
+    return ApiClient.open(endpoints, credentialsDirectory);
   }
 }

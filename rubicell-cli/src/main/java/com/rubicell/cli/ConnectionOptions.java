@@ -4,7 +4,6 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.Topology;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.security.AccessRole;
-import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -57,9 +56,9 @@ public final class ConnectionOptions {
           ? openClusterDirectory().createApiClient(role)
           : new ApiClient(endpoints, Optional.empty());
     }
-    return new ApiClient(
+    return ApiClient.open(
         endpoints.isEmpty() ? openClusterDirectory().getApiEndpoints() : endpoints,
-        Optional.of(Credentials.load(credentialsDirectory)));
+        credentialsDirectory);
   }
 
   boolean hasCredentials() {

@@ -5,10 +5,8 @@ import com.rubicell.node.LoggingConfigurator;
 import com.rubicell.openadr.AdapterConfiguration;
 import com.rubicell.openadr.OpenAdrAdapter;
 import com.rubicell.security.AccessRole;
-import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,9 +43,7 @@ public final class OpenadrCommand implements Callable<Integer> {
   private ApiClient createAdministratorClient(
       ApiClient operator, AdapterConfiguration configuration) throws IOException {
     if (administratorCredentialsDirectory != null) {
-      return new ApiClient(
-          operator.getEndpoints(),
-          Optional.of(Credentials.load(administratorCredentialsDirectory)));
+      return ApiClient.open(operator.getEndpoints(), administratorCredentialsDirectory);
     }
     if (configuration.hasZones() && connection.hasCredentials()) {
       throw new IllegalArgumentException("a target with zone_id needs --administrator-credentials");

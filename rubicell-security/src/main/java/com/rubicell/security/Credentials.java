@@ -121,6 +121,26 @@ public record Credentials(
     return keyStore;
   }
 
+  /** Throws unless these are usable, and have the identity of {@code previous}. */
+  public void requireRenewalOf(Credentials previous) throws IOException {
+    if (!getIdentity().equals(previous.getIdentity())) {
+      throw new IOException(
+          "the certificate is for " + getIdentity() + ", not " + previous.getIdentity());
+    }
+    try {
+      certificate.checkValidity();
+      String algorithm =
+          privateKey.getAlgorithm().equals("RSA")
+              ? "SHA256withRSA"
+              : CertificateAuthority.SIGNATURE_ALGORITHM;
+      if (!isKeyOf(certificate, privateKey, algorithm)) {
+        throw new IOException(KEY_FILE + " does not belong to " + CERTIFICATE_FILE);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e.toString(), e);
+    }
+  }
+
   /** Returns whether {@code key} is the private key of {@code certificate}. */
   static boolean isKeyOf(X509Certificate certificate, PrivateKey key, String algorithm)
       throws GeneralSecurityException {

@@ -68,7 +68,14 @@ class AuthorityRotationTest {
       runScript(device, RENEW).requireSuccess();
       sendCease();
 
-      rotateAuthorities(device);
+      // It stays connected, so the status would list it unless it moved to its new certificate.
+      try (ApiClient runningClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR)) {
+        sendCease(runningClient);
+        runningClient.getJson("/v1/regions");
+        rotateAuthorities(device);
+        sendCease(runningClient);
+        runningClient.getJson("/v1/regions");
+      }
 
       rotateReceiptKey();
       restartCluster();
@@ -169,20 +176,24 @@ class AuthorityRotationTest {
 
   private Receipt sendCease() throws Exception {
     try (ApiClient client = cluster.getDirectory().createApiClient(AccessRole.OPERATOR)) {
-      Receipt receipt =
-          TestCluster.submitUntilFinal(
-                  new OperatorClient(client),
-                  OperatorInstruction.createCease(
-                      UUID.randomUUID().toString(), Instant.now(), List.of("north")))
-              .findReceipt()
-              .orElseThrow();
-      Files.writeString(
-          root.resolve("receipts.jsonl"),
-          receipt.toJson() + "\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND);
-      return receipt;
+      return sendCease(client);
     }
+  }
+
+  private Receipt sendCease(ApiClient client) throws Exception {
+    Receipt receipt =
+        TestCluster.submitUntilFinal(
+                new OperatorClient(client),
+                OperatorInstruction.createCease(
+                    UUID.randomUUID().toString(), Instant.now(), List.of("north")))
+            .findReceipt()
+            .orElseThrow();
+    Files.writeString(
+        root.resolve("receipts.jsonl"),
+        receipt.toJson() + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    return receipt;
   }
 
   private void assertRefused(String step, String expectedText) throws Exception {

@@ -19,6 +19,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +36,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** HTTP access to a cluster's api nodes under one identity. Thread-safe. */
 public class ApiClient implements AutoCloseable {
@@ -54,14 +57,18 @@ public class ApiClient implements AutoCloseable {
       Pattern.compile("/v1/(fleet|restrictions|rulesets|market)\\b.*");
 
   private static final int MAX_VERSION_CONFLICT_COUNT = 100;
+  private static final Duration CREDENTIALS_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApiClient.class);
 
   private final List<URI> endpoints;
   private final Duration probeInterval;
   private final HttpTransport transport;
-  private final Optional<Credentials> credentials;
+
   private final Map<URI, ApiConnection> connections = new HashMap<>();
   private final EpochTracker epochs = new EpochTracker();
   private @Nullable EventLoopGroup eventLoopGroup;
+  private volatile Optional<Credentials> credentials;
+  private @Nullable Thread credentialsMonitor;
   private volatile int preferredIndex;
   private volatile @Nullable Target preferredTarget;
 
@@ -85,6 +92,48 @@ public class ApiClient implements AutoCloseable {
     this.credentials = credentials;
     this.probeInterval = probeInterval;
     transport = new HttpTransport(credentials, epochs);
+  }
+
+  /**
+   * Returns a client that follows the renewals in {@code credentialsDirectory} until it is closed.
+   */
+  public static ApiClient open(List<URI> endpoints, Path credentialsDirectory) throws IOException {
+    var client = new ApiClient(endpoints, Optional.of(Credentials.load(credentialsDirectory)));
+    synchronized (client) {
+      client.credentialsMonitor =
+          Thread.startVirtualThread(() -> client.monitorCredentials(credentialsDirectory));
+    }
+    return client;
+  }
+
+  /** Opens new connections with {@code renewed}. Open requests finish on the old ones. */
+  public synchronized void renewCredentials(Credentials renewed) {
+    credentials = Optional.of(renewed);
+    transport.renewCredentials(renewed);
+    connections.values().forEach(connection -> connection.replaceSession(createHttp2Context()));
+  }
+
+  private void monitorCredentials(Path directory) {
+    String lastFailure = "";
+    try {
+      while (true) {
+        Thread.sleep(CREDENTIALS_CHECK_INTERVAL);
+        try {
+          Credentials stored = Credentials.load(directory);
+          if (!stored.equals(credentials.orElseThrow())) {
+            stored.requireRenewalOf(credentials.orElseThrow());
+            renewCredentials(stored);
+          }
+        } catch (IOException | IllegalArgumentException e) {
+          if (!e.toString().equals(lastFailure) && !Thread.currentThread().isInterrupted()) {
+            lastFailure = e.toString();
+            LOGGER.warn("keeping the previous credentials of {}: {}", directory, lastFailure);
+          }
+        }
+      }
+    } catch (InterruptedException _) {
+      // The client is closed.
+    }
   }
 
   public List<URI> getEndpoints() {
@@ -264,6 +313,9 @@ public class ApiClient implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    if (credentialsMonitor != null) {
+      credentialsMonitor.interrupt();
+    }
     transport.close();
     if (eventLoopGroup != null) {
       var _ = eventLoopGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,9 +38,11 @@ final class ApiConnection {
   private final EventLoop eventLoop;
   private final String host;
   private final int port;
-  private final Optional<SslContext> tlsContext;
+
   private final Http2Headers headers;
   private final EpochTracker epochs;
+
+  private Optional<SslContext> tlsContext;
 
   /** The end of a chain of stages, so that requests that wait for the session keep their order. */
   private @Nullable CompletableFuture<Http2Session> session;
@@ -93,6 +96,38 @@ final class ApiConnection {
     return response;
   }
 
+  /**
+   * Uses {@code renewed} from now on. An open session takes the requests until its successor is
+   * open, so none waits for a handshake.
+   */
+  void replaceSession(SslContext renewed) {
+    if (!eventLoop.isShuttingDown()) {
+      eventLoop.execute(
+          () -> {
+            tlsContext = tlsContext.map(_ -> renewed);
+            openSuccessor(renewed);
+          });
+    }
+  }
+
+  private void openSuccessor(SslContext renewed) {
+    if (session == null || !tlsContext.equals(Optional.of(renewed))) {
+      return;
+    }
+    CompletableFuture<Http2Session> opening = startOpening();
+    opening.whenCompleteAsync(
+        (_, failure) -> {
+          if (failure == null) {
+            Objects.requireNonNull(session).thenAccept(Http2Session::closeWhenIdle);
+            session = session.handle((_, _) -> opening.join());
+          } else {
+            eventLoop.schedule(
+                () -> openSuccessor(renewed), RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+          }
+        },
+        eventLoop);
+  }
+
   private void sendRequest(byte[] body, Duration timeout, CompletableFuture<ApiResponse> response) {
     session =
         getSession()
@@ -126,22 +161,26 @@ final class ApiConnection {
     if (session == null
         || session.isCompletedExceptionally()
         || (session.isDone() && !session.join().isOpen())) {
-      var opening = new CompletableFuture<Http2Session>();
-      session = opening;
-      // A name look-up blocks.
-      CompletableFuture.supplyAsync(this::resolveHost, Thread::startVirtualThread)
-          .thenAcceptAsync(
-              addresses ->
-                  new SessionOpener(eventLoop, addresses, this::openSession, opening).start(),
-              eventLoop)
-          .whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  opening.completeExceptionally(new ConnectException(failure.toString()));
-                }
-              });
+      session = startOpening();
     }
     return session;
+  }
+
+  private CompletableFuture<Http2Session> startOpening() {
+    var opening = new CompletableFuture<Http2Session>();
+    // A name look-up blocks.
+    CompletableFuture.supplyAsync(this::resolveHost, Thread::startVirtualThread)
+        .thenAcceptAsync(
+            addresses ->
+                new SessionOpener(eventLoop, addresses, this::openSession, opening).start(),
+            eventLoop)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                opening.completeExceptionally(new ConnectException(failure.toString()));
+              }
+            });
+    return opening;
   }
 
   private List<InetAddress> resolveHost() {

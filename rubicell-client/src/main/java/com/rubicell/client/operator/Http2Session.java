@@ -59,6 +59,7 @@ final class Http2Session extends Http2EventAdapter {
           .build();
   private @Nullable ChannelHandlerContext context;
   private int silentTickCount;
+  private boolean isReplaced;
 
   /** {@code opening} completes when the server's settings arrive. */
   Http2Session(CompletableFuture<Http2Session> opening, EpochTracker epochs) {
@@ -107,12 +108,17 @@ final class Http2Session extends Http2EventAdapter {
     if (silentTickCount == PING_TICK_COUNT) {
       handler.encoder().writePing(output, false, 0, output.newPromise());
       output.channel().flush();
-    } else if (silentTickCount == CLOSE_TICK_COUNT) {
+    } else if (silentTickCount == CLOSE_TICK_COUNT || (isReplaced && exchangesByStream.isEmpty())) {
       output
           .pipeline()
           .firstContext()
           .close(); // Waits for no GOAWAY or close_notify to be written.
     }
+  }
+
+  /** Closes the connection once every request has its response. */
+  void closeWhenIdle() {
+    isReplaced = true;
   }
 
   /** Fails the opening, unless it has completed. */

@@ -109,10 +109,10 @@ final class HttpTransport {
     }
   }
 
-  private final Optional<Credentials> credentials;
   private final EpochTracker epochs;
   private final Map<ClientKey, HttpClient> clients = new HashMap<>();
   private final Map<String, Long> lastReceiveNanosByAuthority = new ConcurrentHashMap<>();
+  private Optional<Credentials> credentials;
   private boolean isClosed;
 
   HttpTransport(Optional<Credentials> credentials, EpochTracker epochs) {
@@ -218,6 +218,13 @@ final class HttpTransport {
                     response.headers().firstValue(ApiHeaders.EPOCH).orElse(null)))
         // The request's own timeout ends when the response headers arrive.
         .orTimeout(2 * request.timeout().toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Open requests still finish. */
+  synchronized void renewCredentials(Credentials renewed) {
+    credentials = Optional.of(renewed);
+    clients.values().forEach(HttpClient::shutdown);
+    clients.clear();
   }
 
   private synchronized HttpClient getClient(Target target) {

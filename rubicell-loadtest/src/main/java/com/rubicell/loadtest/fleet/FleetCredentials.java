@@ -2,6 +2,7 @@ package com.rubicell.loadtest.fleet;
 
 import com.rubicell.security.BulkCertificateIssuer;
 import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
 import io.netty.buffer.ByteBufAllocator;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.Principal;
@@ -40,8 +42,10 @@ public final class FleetCredentials {
   private final Map<String, X509Certificate> certificatesByAlias = new ConcurrentHashMap<>();
   private final Map<SSLEngine, String> aliasesByEngine = new ConcurrentHashMap<>();
   private final SslContext context;
+  private final String authorityKey;
 
   public FleetCredentials(Path authorityDirectory) throws IOException {
+    authorityKey = Files.readString(authorityDirectory.resolve(Credentials.KEY_FILE));
     CertificateAuthority authority = CertificateAuthority.load(authorityDirectory);
     KeyPair keyPair = CertificateAuthority.generateKeyPair();
     issuer = new BulkCertificateIssuer(authorityDirectory, keyPair.getPublic());
@@ -58,6 +62,13 @@ public final class FleetCredentials {
             .build();
     // A resumed session would carry the identity of another battery.
     ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+  }
+
+  /**
+   * Returns whether the authority still signs devices' certificates with the key that these use.
+   */
+  boolean hasKeyOf(Path authorityDirectory) throws IOException {
+    return Files.readString(authorityDirectory.resolve(Credentials.KEY_FILE)).equals(authorityKey);
   }
 
   public SslHandler createHandler(Identity identity, InetSocketAddress gateway) {

@@ -15,11 +15,13 @@ import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -38,15 +40,21 @@ public final class FleetSimulator implements AutoCloseable {
   /** The connections that an event loop opens or closes between two polls of its sockets. */
   private static final int BATCH_CONNECTION_COUNT = 16;
 
+  /** After a rotation of the authority, the connections move over this time, or at this rate. */
+  private static final long MIN_RENEWAL_MILLIS = 5_000;
+
+  private static final int MAX_RENEWALS_PER_SECOND = 1_000;
+
   private final FleetOptions options;
   private final List<InetSocketAddress> siteAddresses;
-  private final @Nullable FleetCredentials credentials;
+
   private final EventLoopGroup batteryGroup;
   private final EventLoopGroup handshakeGroup;
   private final List<FleetThread> threads = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final List<SimulatedConnection> connectionsByBattery = new ArrayList<>();
   private final AtomicLong failureCount = new AtomicLong();
+  private volatile @Nullable FleetCredentials credentials;
 
   private FleetSimulator(FleetOptions options, Supplier<BatteryRecorder> recorders)
       throws IOException {
@@ -90,6 +98,7 @@ public final class FleetSimulator implements AutoCloseable {
       throws IOException {
     var simulator = new FleetSimulator(options, recorders);
     simulator.applyInBatches(simulator.connections, SimulatedConnection::connectUnlessInOutage);
+    options.authorityDirectory().ifPresent(simulator::scheduleRenewals);
     return simulator;
   }
 
@@ -146,6 +155,35 @@ public final class FleetSimulator implements AutoCloseable {
     batteryGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  private void scheduleRenewals(Path authorityDirectory) {
+    var _ =
+        handshakeGroup.scheduleWithFixedDelay(
+            () -> renewIfRotated(authorityDirectory), 1, 1, TimeUnit.SECONDS);
+  }
+
+  /** Reconnects each device with a new certificate once {@code authority move-clients} has run. */
+  private void renewIfRotated(Path authorityDirectory) {
+    try {
+      if (Objects.requireNonNull(credentials).hasKeyOf(authorityDirectory)) {
+        return;
+      }
+      credentials = new FleetCredentials(authorityDirectory);
+    } catch (IOException e) {
+      logFailure("cannot renew the certificates: " + e);
+      return;
+    }
+    long durationMillis =
+        Math.max(MIN_RENEWAL_MILLIS, 1000L * connections.size() / MAX_RENEWALS_PER_SECOND);
+    for (int index = 0; index < connections.size(); index++) {
+      SimulatedConnection connection = connections.get(index);
+      var _ =
+          connection.thread.eventLoop.schedule(
+              connection::reconnect,
+              durationMillis * index / connections.size(),
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
   private SimulatedConnection createConnection(List<FleetRow> rows, int firstRow) {
     int gatewayCount = options.gateways().size();
     FleetThread thread = threads.get(connections.size() % threads.size());
@@ -159,12 +197,13 @@ public final class FleetSimulator implements AutoCloseable {
         GatewayConnector.createConnector(
             thread.handshakeLoop,
             (gateway, channel) -> {
-              if (credentials == null) {
+              FleetCredentials current = credentials;
+              if (current == null) {
                 return Optional.empty();
               }
               thread.handshakeGate.waitUntilOpen();
               thread.handshakeGate.addChannel(channel);
-              return Optional.of(credentials.createHandler(identity, gateway));
+              return Optional.of(current.createHandler(identity, gateway));
             });
     int roundTripMillis = options.conditions().hasLinkDelay() ? first.linkRoundTripMillis() : 0;
     GatewayConnector delayed =

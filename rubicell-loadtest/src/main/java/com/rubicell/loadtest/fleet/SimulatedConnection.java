@@ -42,6 +42,11 @@ final class SimulatedConnection {
     }
   }
 
+  void reconnect() {
+    client.disconnect();
+    connectUnlessInOutage();
+  }
+
   void startOutage(Outage outage) {
     outageCount++;
     client.disconnect();

@@ -157,8 +157,7 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
 
   /** Creates a client of all api nodes with the stored credentials of {@code role}. */
   public ApiClient createApiClient(AccessRole role) throws IOException {
-    return new ApiClient(
-        getApiEndpoints(), Optional.of(Credentials.load(getCredentialsDirectory(role))));
+    return ApiClient.open(getApiEndpoints(), getCredentialsDirectory(role));
   }
 
   private URI createUri(InetSocketAddress address) {

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import Any
 
 RUBICELL = Path(__file__).resolve().parents[4] / "bin/rubicell"
 MAX_ACK_MS = 500
@@ -69,10 +70,10 @@ class GrowingCluster:
         self.run_command("cluster", "update")
         self.run_command("cluster", "up", *nodes)
 
-    def fetch_status(self) -> list[dict[str, object]]:
+    def fetch_status(self) -> list[dict[str, Any]]:
         """Waits until every node is ready."""
         output = self.run_command("cluster", "status", "--json", retries=True)
-        return json.loads(output[output.index("[ {") :])
+        return list(json.loads(output[output.index("[ {") :]))
 
     def find_leader(self, prefix: str) -> str:
         rows = self.fetch_status()
@@ -122,7 +123,7 @@ def change_cluster(cluster: GrowingCluster, generator: random.Random) -> None:
     cluster.run_command("authority", "status", retries=True)
 
 
-def list_failures(report: dict, status: list[dict], spare_s: float) -> list[str]:
+def list_failures(report: dict[str, Any], status: list[dict[str, Any]], spare_s: float) -> list[str]:
     voter_counts = {len(row["voters"]) for row in status if row["node"].startswith("dispatch")}
     # A shard that has received no readings holds little more than the first entries of its terms.
     idle_replicas = [row["node"] for row in status if row["node"].startswith("metering") and row["commit_index"] < 100]
@@ -175,7 +176,7 @@ def main() -> int:
         for client in clients:
             output = client.communicate()[0]
             if client.returncode != 0:
-                raise RuntimeError(f"{client.args} exited with {client.returncode}: {output}")
+                raise RuntimeError(f"{client.args!r} exited with {client.returncode}: {output}")
         report_file = directory / "report.json"
         check = ("simulate", "check", workload, history, f"--bundles={directory / 'bundles'}", f"--report={report_file}")
         print(cluster.start_command(*check).communicate()[0][-2000:], file=sys.stderr)

@@ -6,6 +6,7 @@ import com.rubicell.consensus.ReplicaOptions;
 import com.rubicell.consensus.ReplicaRole;
 import com.rubicell.consensus.ReplicaStatus;
 import com.rubicell.consensus.StateMachine;
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.consensus.storage.ReplicaDirectory;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.journal.Entry;
@@ -22,6 +23,7 @@ import com.rubicell.testkit.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A dispatch or metering replica that reports each applied entry to {@link CommittedJournals}. */
@@ -44,7 +46,11 @@ final class ReplicaNode extends SimulatedNode {
     this.journalId = JournalIds.forReplica(nodeId);
     this.journals = journals;
     this.disk = new SimulatedDisk(context.simulation());
-    JournalReplica.format(disk, context.settings(), nodeId);
+    List<NodeId> replicas = JournalIds.getReplicas(context.settings(), journalId);
+    List<NodeId> voters = context.changesVoters() ? replicas.subList(0, 3) : replicas;
+    if (voters.contains(nodeId)) {
+      JournalReplica.createSeeder(disk, context.settings(), nodeId, voters).finish();
+    }
     this.backupImage = disk.copyImage();
   }
 
@@ -105,6 +111,11 @@ final class ReplicaNode extends SimulatedNode {
             .map(name -> image.read(name, 0, (int) image.getSize(name)))
             .anyMatch(
                 bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains(headerBytes));
+  }
+
+  Optional<Membership> findStoredMembership() {
+    return ReplicaDirectory.readMetadata(disk.copyImage(List.of("metadata")))
+        .map(metadata -> metadata.voterState().membership());
   }
 
   void replaceDisk(SimulatedDisk replacement) {

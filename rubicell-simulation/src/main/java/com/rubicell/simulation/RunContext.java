@@ -17,6 +17,7 @@ record RunContext(
     AtomicReference<ClusterSettings> currentSettings,
     int firstAlgorithmVersion,
     boolean hasHomes,
+    boolean changesVoters,
     Statistics statistics,
     boolean printsTrace) {
   /** The barrier assumes that two monotonic clocks differ by at most 1/512. */

@@ -1,5 +1,6 @@
 package com.rubicell.simulation;
 
+import com.rubicell.consensus.storage.Membership;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.loadtest.field.BatteryModel;
@@ -131,18 +132,30 @@ final class SimulatedCluster {
   private void checkDurability(EntryHeader header) {
     if (context.drawBoolean(0.1)) {
       List<ReplicaNode> members = listReplicas(header.journalId());
-      long syncedCount =
-          members.stream().filter(replica -> replica.mayHaveSyncedEntry(header)).count();
+      List<NodeId> holders =
+          members.stream()
+              .filter(replica -> replica.mayHaveSyncedEntry(header))
+              .map(replica -> replica.nodeId)
+              .toList();
       Check.P1_DURABILITY.require(
-          2 * syncedCount > members.size(),
-          () ->
-              "only "
-                  + syncedCount
-                  + " of "
-                  + members.size()
-                  + " replicas have synced the committed "
-                  + header);
+          listPossibleVoters(members)
+              .anyMatch(
+                  voters ->
+                      Membership.createInitial(voters).isQuorum(Membership.createBitmap(holders))),
+          () -> "only " + holders + " have synced the committed " + header);
     }
+  }
+
+  /** The leader may be one step ahead of the newest stored membership, or behind it. */
+  private IntStream listPossibleVoters(List<ReplicaNode> members) {
+    if (!context.changesVoters()) {
+      return IntStream.of((1 << members.size()) - 1);
+    }
+    return members.stream()
+        .flatMap(replica -> replica.findStoredMembership().stream())
+        .reduce((first, second) -> second.isNewerThan(first) ? second : first)
+        .stream()
+        .flatMapToInt(newest -> IntStream.of(newest.oldVoters(), newest.newVoters()));
   }
 
   private <N extends SimulatedNode> N startNode(N node) {

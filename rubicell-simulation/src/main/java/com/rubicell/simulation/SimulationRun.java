@@ -64,6 +64,7 @@ final class SimulationRun {
             firstAlgorithmVersion,
             // A liveness check compares the setpoints with the level.
             /* hasHomes= */ !scenario.checksLiveness() && Long.bitCount(seed) % 2 == 0,
+            /* changesVoters= */ scenario == Scenario.RANDOM_FAULTS && seed % 3 == 0,
             new Statistics(),
             printsTrace);
   }
@@ -97,10 +98,10 @@ final class SimulationRun {
       liveness.runUncheckedLoad(Duration.ofSeconds(2L + version1Seconds));
     }
     switch (context.scenario()) {
-      case RANDOM_FAULTS -> runRandomFaults(administrator, operator, faults);
+      case RANDOM_FAULTS -> runRandomFaults(cluster, administrator, operator, faults);
       case RESTRICTIONS -> runRestrictions(cluster, administrator, operator, faults);
       case RESTORE -> {
-        runRandomFaults(administrator, operator, faults);
+        runRandomFaults(cluster, administrator, operator, faults);
         faults.stopFaults();
         new DisasterRecovery(context, cluster).runScenario();
       }
@@ -126,18 +127,25 @@ final class SimulationRun {
   }
 
   private void runRandomFaults(
-      SimulatedAdministrator administrator, SimulatedOperator operator, FaultInjector faults) {
+      SimulatedCluster cluster,
+      SimulatedAdministrator administrator,
+      SimulatedOperator operator,
+      FaultInjector faults) {
+    var voterChanges = new VoterChanges(context, cluster);
     if (context.drawBoolean(0.5)) {
       // A later change of algorithm waits for the accepted instructions, which outlast most runs.
       administrator.publishRuleset();
     }
     if (context.drawBoolean(0.8)) {
       context.simulation().runFor(Duration.ofMillis(2500));
+      voterChanges.start();
       if (context.settings().electionTimeoutMillis() == DEFAULT_ELECTION_TIMEOUT_MILLIS
           && context.drawBoolean(0.5)) {
         checkLatencyThroughSingleFault(operator, faults);
       }
     }
+    voterChanges.start();
+    voterChanges.allowRemovals();
     faults.startRandomFaults();
     double faultProbability = context.drawElement(List.of(0.01, 0.03, 0.06, 0.2));
     double instructionProbability = context.drawElement(List.of(0.02, 0.1, 0.4));
@@ -149,6 +157,7 @@ final class SimulationRun {
       scheduleInStep(rebalanceProbability, administrator::rebalanceShards);
       runStep(faults);
     }
+    voterChanges.stop();
   }
 
   /** Lasts for several leases, so that guarantees begin and shares are lent under faults. */

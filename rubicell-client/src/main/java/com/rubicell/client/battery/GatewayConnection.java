@@ -206,7 +206,9 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
             < ids.getSlotCount();
     long remainingMillis =
         silence.computeDeadlineMillis(
-                roundTripMillis, unacknowledgedCount != 0 || hasPendingAttachment)
+                roundTripMillis,
+                unacknowledgedCount != 0 || hasPendingAttachment,
+                identity.role() == AccessRole.HUB)
             + ByteStream.getInputLagMillis()
             - getTimerMillis();
     if (remainingMillis > 1000) {

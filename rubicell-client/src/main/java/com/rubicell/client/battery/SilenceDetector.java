@@ -9,6 +9,9 @@ final class SilenceDetector {
   /** A gateway may batch PUBACKs for 3 s, and the rest covers jitter. */
   private static final int MAX_SILENCE_MILLIS = 3250;
 
+  /** A hub's PUBACKs are never batched. One follows each report, and may miss one upload. */
+  private static final int MAX_HUB_SILENCE_MILLIS = 1600;
+
   /** Half of the keep-alive, for a connection on which no message awaits an answer. */
   private static final int MAX_IDLE_MILLIS = 10_000;
 
@@ -33,8 +36,9 @@ final class SilenceDetector {
   }
 
   /** Returns when a PINGREQ is due or, after one, when its answer is overdue. */
-  long computeDeadlineMillis(long roundTripMillis, boolean expectsResponse) {
-    int silenceMillis = expectsResponse ? MAX_SILENCE_MILLIS : MAX_IDLE_MILLIS;
+  long computeDeadlineMillis(long roundTripMillis, boolean expectsResponse, boolean isHub) {
+    int responseMillis = isHub ? MAX_HUB_SILENCE_MILLIS : MAX_SILENCE_MILLIS;
+    int silenceMillis = expectsResponse ? responseMillis : MAX_IDLE_MILLIS;
     return sinceMillis
         + (hasPinged ? Math.max(PING_TIMEOUT_MILLIS, 2 * roundTripMillis) : silenceMillis);
   }

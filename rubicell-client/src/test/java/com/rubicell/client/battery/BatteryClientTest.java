@@ -438,6 +438,20 @@ class BatteryClientTest {
   }
 
   @Test
+  void hubPingsEarlierBecauseItsAcknowledgementsAreNotBatched() {
+    connectHub();
+    RecordingStream previous = stream;
+    int attemptCount = attempts.size();
+    runMillis(1500);
+    assertFalse(previous.hasSent(PING_REQUEST));
+    runMillis(1000);
+    assertTrue(previous.hasSent(PING_REQUEST));
+    assertEquals(attemptCount, attempts.size());
+    runMillis(200);
+    assertEquals(attemptCount + 1, attempts.size());
+  }
+
+  @Test
   void waitsForTheResponseTimeoutIfThePingIsAnswered() {
     reportReadings(11);
     runMillis(4000);

@@ -62,9 +62,12 @@ final class SendLimiter {
   }
 
   private void advanceInterval(long nowMillis) {
-    if (nowMillis / INTERVAL_MILLIS == intervalNumber) {
-      return;
+    if (nowMillis / INTERVAL_MILLIS != intervalNumber) {
+      finishInterval(nowMillis);
     }
+  }
+
+  private void finishInterval(long nowMillis) {
     answerCountHistory[(int) (intervalNumber % HISTORY_INTERVAL_COUNT)] = answerCount;
     // Behind a standing queue, answers arrive at the bottleneck's rate. The recent maximum is used,
     // so that one slow hub does not limit the others.

@@ -28,7 +28,26 @@ public final class PayloadDecoder {
 
   public static void decodeReports(
       PayloadFormat format, byte[] bytes, int offset, int length, ReportHandler handler) {
-    FieldReader fields = format.createReader(bytes, offset, length);
+    int position = offset;
+    int limit = offset + length;
+    int recordCount = 0;
+    while (format == PayloadFormat.BINARY) {
+      int recordLength = FrequentReports.decodeRecord(bytes, position, limit, handler);
+      position += recordLength;
+      if (position == limit) {
+        return;
+      }
+      if (recordLength == 0) {
+        break;
+      }
+      recordCount++;
+    }
+    FieldReader fields = format.createReader(bytes, position, limit - position);
+    fields.recordNumber = recordCount;
+    decodeReports(fields, handler);
+  }
+
+  static void decodeReports(FieldReader fields, ReportHandler handler) {
     while (fields.hasRecord()) {
       RecordType type = fields.beginRecord();
       switch (type) {
@@ -94,7 +113,7 @@ public final class PayloadDecoder {
     StatusExtension extension =
         type == RecordType.STATUS
             ? StatusExtension.NONE
-            : StatusExtension.of(
+            : new StatusExtension(
                 fields.readNonNegativeInt("max_charge_w"),
                 fields.readNonNegativeInt("max_discharge_w"),
                 fields.readNonNegativeInt("features"));

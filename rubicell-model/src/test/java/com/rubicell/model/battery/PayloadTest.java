@@ -68,6 +68,44 @@ class PayloadTest {
         calls);
   }
 
+  @Test
+  void frequentReportsDecodeAsTheirFieldsDoWithAnyChangedByteOrEnd() {
+    var writer = new ReportWriter(PayloadFormat.BINARY);
+    writer.writeStatus(1, -2, 3, 4);
+    writer.writeStatus(5, 6, 7, 8, new StatusExtension(9, 10, 11));
+    writer.writeStatus(5, 6, 7, 8, StatusExtension.ALL_FEATURES);
+    writer.writeReading(12, 13, -14, 15);
+    writer.writeNamedReading("b-16".getBytes(UTF_8), 0, 4, 17, 18, 19);
+    writer.writeConfirmation(20, 21, 22, 23, ConfirmationResult.STALE);
+    for (int position = 0; position < writer.getLength(); position++) {
+      byte[] payload = Arrays.copyOf(writer.getBytes(), writer.getLength());
+      assertSameDecoding(payload, position);
+      for (int value : new int[] {0, 1, 2, 3, 14, 17, 0x1F, 0x20, 0x3F, 0x40, 0x7F, 0x80, 0xFF}) {
+        payload[position] = (byte) value;
+        assertSameDecoding(payload, payload.length);
+      }
+    }
+  }
+
+  private void assertSameDecoding(byte[] payload, int length) {
+    ReportHandler handler = createHandler(ReportHandler.class);
+    assertEquals(
+        listCalls(
+            () -> PayloadDecoder.decodeReports(new BinaryFieldReader(payload, 0, length), handler)),
+        listCalls(
+            () -> PayloadDecoder.decodeReports(PayloadFormat.BINARY, payload, 0, length, handler)));
+  }
+
+  private List<String> listCalls(Runnable decoder) {
+    calls.clear();
+    try {
+      decoder.run();
+    } catch (FormatException e) {
+      calls.add(e.getMessage());
+    }
+    return List.copyOf(calls);
+  }
+
   @ParameterizedTest
   @EnumSource(PayloadFormat.class)
   void decodesEveryCommandRecord(PayloadFormat format) {

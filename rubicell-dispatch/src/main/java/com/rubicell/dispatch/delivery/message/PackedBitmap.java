@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.delivery.message;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -17,12 +19,15 @@ public final class PackedBitmap {
 
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
 
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private PackedBitmap() {}
 
   /** Encodes offsets that arrive in ascending order, in time proportional to their number. */
-  @SuppressWarnings("ByteBufferBackingArray") // A wrapped array has an arrayOffset of 0.
   public static final class Writer {
-    private ByteBuffer output = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
+    private byte[] output = new byte[256];
+    private int length;
     private int groupCount;
     private int maskPosition;
     private int wordIndex;
@@ -40,11 +45,8 @@ public final class PackedBitmap {
     public byte[] finishBitmap() {
       writeWord();
       // The padding lets the last word be read with one load.
-      byte[] bytes =
-          groupCount == 0
-              ? EMPTY
-              : Arrays.copyOf(output.array(), output.position() + Long.BYTES - 1);
-      output.clear();
+      byte[] bytes = groupCount == 0 ? EMPTY : Arrays.copyOf(output, length + Long.BYTES - 1);
+      length = 0;
       groupCount = 0;
       return bytes;
     }
@@ -54,27 +56,25 @@ public final class PackedBitmap {
         return;
       }
       int newGroupCount = wordIndex / Long.SIZE + 1 - groupCount;
-      int endPosition = output.position() + Long.BYTES * (newGroupCount + 3);
-      if (endPosition > output.capacity()) {
-        output =
-            ByteBuffer.wrap(Arrays.copyOf(output.array(), 2 * endPosition))
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .position(output.position());
+      int maxLength = length + Long.BYTES * (newGroupCount + 3);
+      if (maxLength > output.length) {
+        output = Arrays.copyOf(output, 2 * maxLength);
       }
       for (int i = 0; i < newGroupCount; i++, groupCount++) {
-        maskPosition = output.position();
-        output.putLong(0);
+        maskPosition = length;
+        LONG.set(output, length, 0L);
+        length += Long.BYTES;
       }
-      output.putLong(maskPosition, output.getLong(maskPosition) | 1L << wordIndex);
+      LONG.set(output, maskPosition, (long) LONG.get(output, maskPosition) | 1L << wordIndex);
       long folded = word | (word >>> 4);
       folded |= folded >>> 2;
       folded |= folded >>> 1;
       long byteFlags = folded & LOW_BIT_OF_EACH_BYTE;
-      output.put((byte) Long.compress(byteFlags, LOW_BIT_OF_EACH_BYTE));
-      output.putLong(output.position(), Long.compress(word, byteFlags * 0xFF));
-      output.position(output.position() + Long.bitCount(byteFlags));
+      output[length++] = (byte) Long.compress(byteFlags, LOW_BIT_OF_EACH_BYTE);
+      LONG.set(output, length, Long.compress(word, byteFlags * 0xFF));
+      length += Long.bitCount(byteFlags);
       // Clears what an earlier bitmap left in the padding, so that equal sets have equal bytes.
-      output.putLong(output.position(), 0);
+      LONG.set(output, length, 0L);
       word = 0;
     }
   }

@@ -32,7 +32,7 @@ TARGET_IDS = REGION_IDS[:300]
 DIRECT_IDS = REGION_IDS[300:]
 BATTERY_COUNT = 18_000
 REQUESTS_PER_MINUTE = 2_000
-WARM_UP_SECONDS = 40
+COLD_SECONDS = 20
 WINDOW_SECONDS = 60
 BASE_PORT = 7400
 API_PORT = BASE_PORT + 2
@@ -212,6 +212,20 @@ program = [{{id = "{program_id}", price_per_mwh = 100}}]
     return file
 
 
+def list_booking_delays(
+    directory: Path, post_times_by_id: dict[str, float]
+) -> list[float]:
+    """Returns the milliseconds from each event's POST until either instance logged its booking."""
+    delays_by_id = dict.fromkeys(post_times_by_id, float("inf"))
+    for log_file in directory.glob("openadr-*.log"):
+        pattern = r'"timestamp":(\d+).*"event (\w+): booked'
+        for timestamp, event_id in re.findall(pattern, log_file.read_text()):
+            if event_id in delays_by_id:
+                delay_millis = int(timestamp) - 1000 * post_times_by_id[event_id]
+                delays_by_id[event_id] = min(delays_by_id[event_id], delay_millis)
+    return list(delays_by_id.values())
+
+
 def measure_openadr(api: Client, server_program: str, directory: Path) -> None:
     """Two instances follow events for now, while other regions get instructions directly."""
     server = Client(SERVER_PORT)
@@ -230,9 +244,12 @@ def measure_openadr(api: Client, server_program: str, directory: Path) -> None:
             lambda: len(server.fetch_json("/subscriptions")) == len(WEBHOOK_PORTS)
         )
 
+        post_times_by_id: dict[str, float] = {}
+
         def post_event(index: int) -> float:
+            start_time = time.time()
             payload = {"type": "DISPATCH_SETPOINT", "values": [-random.randint(5, 20)]}
-            server.send(
+            event = server.fetch_json(
                 "/events",
                 {
                     "programID": program_id,
@@ -244,7 +261,8 @@ def measure_openadr(api: Client, server_program: str, directory: Path) -> None:
                     "intervals": [{"id": 0, "payloads": [payload]}],
                 },
             )
-            return 0
+            post_times_by_id[event["id"]] = start_time
+            return 1000 * (time.time() - start_time)
 
         def submit_directly(index: int) -> float:
             start_time = time.time()
@@ -261,7 +279,8 @@ def measure_openadr(api: Client, server_program: str, directory: Path) -> None:
             )
             return 1000 * (time.time() - start_time)
 
-        for seconds in [WARM_UP_SECONDS, WINDOW_SECONDS]:
+        for seconds in [COLD_SECONDS, WINDOW_SECONDS]:
+            post_times_by_id.clear()
             old_buckets = list(map(read_buckets, METRICS_PORTS))
             with ThreadPoolExecutor(1) as executor:
                 events = executor.submit(send_at_rate, seconds, post_event)
@@ -276,7 +295,7 @@ def measure_openadr(api: Client, server_program: str, directory: Path) -> None:
             )
             count = buckets[float("inf")]
             print_result(
-                "openadr" if seconds == WINDOW_SECONDS else "openadr_warm_up",
+                "openadr" if seconds == WINDOW_SECONDS else "openadr_cold",
                 event_count=len(events.result()),
                 acknowledgement_count=count,
                 p50_at_most_ms=min(
@@ -284,6 +303,10 @@ def measure_openadr(api: Client, server_program: str, directory: Path) -> None:
                 ),
                 p99_at_most_ms=min(
                     bound for bound in buckets if buckets[bound] >= 0.99 * count
+                ),
+                post_ms=summarize_values(events.result()),
+                from_post_ms=summarize_values(
+                    list_booking_delays(directory, post_times_by_id)
                 ),
                 direct_ms=summarize_values(direct_millis),
             )

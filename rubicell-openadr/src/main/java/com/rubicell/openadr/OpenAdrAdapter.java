@@ -24,7 +24,10 @@ public final class OpenAdrAdapter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenAdrAdapter.class);
 
   /** Each poll may open a connection, and an api node allows an identity only 256. */
-  private static final int MAX_CONCURRENT_POLL_COUNT = 32;
+  private static final int MAX_NOTIFIED_POLL_COUNT = 32;
+
+  /** These have their own limit, so that a notification never waits behind them. */
+  private static final int MAX_PERIODIC_POLL_COUNT = 8;
 
   private final AdapterConfiguration configuration;
   private final VtnClient server;
@@ -37,6 +40,7 @@ public final class OpenAdrAdapter implements AutoCloseable {
       AdapterConfiguration configuration, ApiClient operator, ApiClient administrator)
       throws IOException {
     this.configuration = configuration;
+    Thread.ofPlatform().name("warm-up").daemon().start(EventWarmUp::runWarmUp);
     // Instances behind one webhook_url share a subscription, so they need the same token.
     bearerToken = Ids.computeHash("webhook", configuration.readClientSecret());
     server = new VtnClient(configuration);
@@ -48,7 +52,7 @@ public final class OpenAdrAdapter implements AutoCloseable {
             .description(
                 "From a notification's arrival until the cluster has accepted its first change.")
             .serviceLevelObjectives(
-                IntStream.of(5, 10, 15, 20, 25, 30, 40, 50, 60, 80, 100, 150, 250, 500, 1000, 5000)
+                IntStream.of(5, 10, 15, 20, 25, 30, 40, 50, 60, 70, 80, 100, 150, 250, 500, 1000, 5000)
                     .mapToObj(Duration::ofMillis)
                     .toArray(Duration[]::new))
             .register(registry);
@@ -81,9 +85,12 @@ public final class OpenAdrAdapter implements AutoCloseable {
     }
     operatorClient.connect();
     LOG.info("following {} targets at {}", workers.size(), configuration.serverUrl());
-    var pollPermits = new Semaphore(MAX_CONCURRENT_POLL_COUNT, true);
-    workers.forEach(
-        worker -> threads.add(Thread.startVirtualThread(() -> worker.followEvents(pollPermits))));
+    var periodicPermits = new Semaphore(MAX_PERIODIC_POLL_COUNT, true);
+    var notifiedPermits = new Semaphore(MAX_NOTIFIED_POLL_COUNT, true);
+    for (TargetWorker worker : workers) {
+      threads.add(
+          Thread.startVirtualThread(() -> worker.followEvents(periodicPermits, notifiedPermits)));
+    }
     configuration
         .webhookUrl()
         .ifPresent(url -> threads.add(Thread.startVirtualThread(() -> maintainSubscription(url))));

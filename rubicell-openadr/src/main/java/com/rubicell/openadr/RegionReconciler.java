@@ -171,22 +171,8 @@ final class RegionReconciler implements Reconciler {
   }
 
   private InstructionResult submitBooking(String id, Segment segment) throws InterruptedException {
-    int durationMillis = Math.toIntExact(segment.range().getDuration().toMillis());
-    ProfilePoints points = ProfilePoints.createConstant(segment.watts(), durationMillis);
-    List<OperatorInstruction.Point> profile =
-        Arrays.stream(points.offsetsMillis())
-            .mapToObj(offset -> new OperatorInstruction.Point(offset, segment.watts()))
-            .toList();
     return submitInOrder(
-        issuedAt ->
-            client.submit(
-                new OperatorInstruction(
-                    id,
-                    issuedAt,
-                    List.of(regionId),
-                    getPrice(segment),
-                    profile,
-                    Optional.of(segment.range().start()))));
+        issuedAt -> client.submit(segment.createInstruction(id, issuedAt, regionId, getPrice(segment))));
   }
 
   /** Two instances may both cancel an instruction. The second cancellation displaces nothing. */

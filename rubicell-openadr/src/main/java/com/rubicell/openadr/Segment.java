@@ -1,5 +1,10 @@
 package com.rubicell.openadr;
 
+import java.util.Optional;
+import java.util.Arrays;
+import java.math.BigDecimal;
+import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.client.operator.OperatorInstruction;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,6 +44,18 @@ record Segment(
 
   Segment withRange(TimeRange newRange) {
     return new Segment(eventId, programId, source, newRange, watts, leadTime);
+  }
+
+  OperatorInstruction createInstruction(
+      String id, Instant issuedAt, String regionId, BigDecimal pricePerMwh) {
+    ProfilePoints points =
+        ProfilePoints.createConstant(watts, Math.toIntExact(range.getDuration().toMillis()));
+    List<OperatorInstruction.Point> profile =
+        Arrays.stream(points.offsetsMillis())
+            .mapToObj(offset -> new OperatorInstruction.Point(offset, watts))
+            .toList();
+    return new OperatorInstruction(
+        id, issuedAt, List.of(regionId), pricePerMwh, profile, Optional.of(range.start()));
   }
 
   /** Returns whether to submit this now. One that ends within 2 s is within the clocks' error. */

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Follows one target's events, at each notification and each poll interval. */
 final class TargetWorker {
   private static final Logger LOG = LoggerFactory.getLogger(TargetWorker.class);
+  private static final long PERMIT_RETRY_MILLIS = 50;
 
   private final AdapterConfiguration configuration;
   private final AdapterConfiguration.Target target;
@@ -79,14 +80,14 @@ final class TargetWorker {
     }
   }
 
-  /** Runs until the thread is interrupted, and holds one of {@code pollPermits} during a poll. */
-  void followEvents(Semaphore pollPermits) {
+  /** Runs until the thread is interrupted, and holds one permit during each poll. */
+  void followEvents(Semaphore periodicPermits, Semaphore notifiedPermits) {
     long intervalMillis = configuration.pollInterval().toMillis();
     // A random first delay spreads the targets' polls over the interval.
     long delayMillis = ThreadLocalRandom.current().nextLong(intervalMillis);
     try {
       for (; ; delayMillis = intervalMillis) {
-        pollPermits.acquire();
+        Semaphore pollPermits = acquirePermit(periodicPermits, notifiedPermits);
         try {
           synchronizeTarget();
         } catch (IOException | RuntimeException e) {
@@ -108,6 +109,19 @@ final class TargetWorker {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** A periodic poll that still waits for its permit becomes a notified one on a notification. */
+  private Semaphore acquirePermit(Semaphore periodicPermits, Semaphore notifiedPermits)
+      throws InterruptedException {
+    while (triggerNanos == null) {
+      if (periodicPermits.tryAcquire()) {
+        return periodicPermits;
+      }
+      triggerNanos = notificationNanos.poll(PERMIT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    notifiedPermits.acquire();
+    return notifiedPermits;
   }
 
   private void synchronizeTarget() throws IOException, InterruptedException {

@@ -22,6 +22,11 @@ class EventTest {
   private static final String START = NOW.toString();
 
   @Test
+  void warmUpReachesTheInstructionsOfItsExample() throws Exception {
+    assertEquals(2, EventWarmUp.planBookings(Instant.now()).size());
+  }
+
+  @Test
   void resumesALowerPriority() throws Exception {
     assertEquals(
         List.of("0-30 3000", "30-60 -500", "60-120 3000"),

@@ -61,7 +61,7 @@ With C-rates within a factor of 3, an offer takes about 1 ms. Against HiGHS, the
 and the offers total 99.3%. Of 2,365 offers beside 40 blocks on 5 to 8 batteries, 18 were under 90%, and 2 bookings within their offers were refused. Always running the old search too did not help, nor did planning a short flow or its three predecessors last, nor a row for each class.
 On 12 further schedules for each factor, the final version left 2 of 576 offers under 90% at a factor of 3, and 22 at 64, of which 11 were in one schedule. An offer beside over 8 flows keeps a margin of 0.2%: sold to the last joule, one schedule
 in 16 then seemed to lack energy after 9 of its 48 bookings, and one offer was 0 instead of 26 MW. Allowing every flow to lack 0.001% instead helped little, and oversells.
-What stands in the way is the room that an import's losses need: that makes it a generalized flow, and paths and cycles end in a local optimum. A simplex method in integers would be exact, and was not tried.
+The room that an import's losses need makes paths and cycles end in a local optimum. [A linear program](exact-offers.md) now completes them.
 
 A projection copies what it reads, so the node thread only captures it, in slices of 0.3 ms, and background threads search. Queries, warnings and deferred checks all run that way.
 An offer is worth nothing if the acceptance searches less, so a booking with more than 16 spans in its regions is divided there too. It keeps its position in the queue, and is divided again if an entry has changed its regions' spans

@@ -169,7 +169,7 @@ paths:
         - {name: regions, in: query, description: Ids with commas between them. The default is all., schema: {type: string}}
       responses:
         "200":
-          description: The columns are region_id, start_at, end_at, baseline_w, export_limit_w, import_limit_w and computed_at.
+          description: The columns are region_id, start_at, end_at, baseline_w, export_limit_w, import_limit_w, required_w and computed_at.
           content: {text/csv: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/batteries:
@@ -1096,13 +1096,14 @@ components:
     RegionDeclaration:
       type: object
       description: Each array has a value for each half hour. The limits are magnitudes.
-      required: [region_id, computed_at, baseline_w, export_limit_w, import_limit_w]
+      required: [region_id, computed_at, baseline_w, export_limit_w, import_limit_w, required_w]
       properties:
         region_id: {$ref: "#/components/schemas/Id"}
         computed_at: {type: string, format: date-time}
         baseline_w: {type: array, items: {type: integer, format: int64}}
         export_limit_w: {type: array, items: {type: integer, format: int64}}
         import_limit_w: {type: array, items: {type: integer, format: int64}}
+        required_w: {type: array, items: {type: integer, format: int64}, description: As in a region's capacity.}
     TelemetrySample:
       type: object
       required: [id, time, regions]
@@ -1178,7 +1179,7 @@ components:
         sha256: {$ref: "#/components/schemas/Digest"}
     Region:
       type: object
-      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, instruction_index, instructed_w, shortfall_w, excess_w, metered_w, released_w, reporting_count, delivery]
+      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, required_w, instruction_index, instructed_w, shortfall_w, excess_w, metered_w, released_w, reporting_count, delivery]
       properties:
         region_id: {$ref: "#/components/schemas/Id"}
         battery_count: {type: integer}
@@ -1191,6 +1192,7 @@ components:
         excluded_count: {type: integer}
         export_capacity_w: {type: integer, format: int64}
         import_capacity_w: {type: integer, format: int64}
+        required_w: {type: integer, format: int64, description: "With a future start_at, the least power that a booking must have, because later bookings depend on what it would replace. Export is positive. It is usually 0."}
         instruction_index: {type: integer, format: int64}
         instructed_w: {type: integer, format: int64}
         shortfall_w: {type: integer, format: int64}

@@ -206,18 +206,15 @@ public final class DispatchCommand {
 
   @Command(name = "regions", description = "Show each region's capacity and power.")
   static final class Regions implements Callable<Integer> {
-    private static final List<String> COLUMNS =
+    private static final List<String> CAPACITY_COLUMNS =
         List.of(
             "region_id",
             "battery_count",
             "available_count",
             "export_capacity_w",
-            "import_capacity_w",
-            "instructed_w",
-            "shortfall_w",
-            "metered_w",
-            "excess_w");
-    private static final String ROW_FORMAT = "%-16s %13s %15s %17s %17s %12s %12s %12s %12s%n";
+            "import_capacity_w");
+    private static final List<String> PRESENT_COLUMNS =
+        List.of("instructed_w", "shortfall_w", "metered_w", "excess_w");
 
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
     @Mixin private JsonOption output = new JsonOption();
@@ -242,20 +239,24 @@ public final class DispatchCommand {
                 "/v1/regions?duration_s="
                     + durationSeconds
                     + (startAt == null ? "" : "&start_at=" + startAt)),
-            fleet -> {
-              System.out.printf(ROW_FORMAT, COLUMNS.toArray());
-              fleet
-                  .path("regions")
-                  .forEach(
-                      region ->
-                          System.out.printf(
-                              ROW_FORMAT,
-                              COLUMNS.stream()
-                                  .map(column -> region.path(column).asText())
-                                  .toArray()));
-            });
+            this::printTable);
       }
       return 0;
+    }
+
+    /** The present power does not belong beside the capacity at another time. */
+    private void printTable(JsonNode fleet) {
+      List<String> columns = new ArrayList<>(CAPACITY_COLUMNS);
+      columns.addAll(startAt == null ? PRESENT_COLUMNS : List.of("required_w"));
+      String format =
+          "%-16s %13s %15s %17s %17s"
+              + " %12s".repeat(columns.size() - CAPACITY_COLUMNS.size())
+              + "%n";
+      System.out.printf(format, columns.toArray());
+      for (JsonNode region : fleet.path("regions")) {
+        System.out.printf(
+            format, columns.stream().map(name -> region.path(name).asText()).toArray());
+      }
     }
   }
 

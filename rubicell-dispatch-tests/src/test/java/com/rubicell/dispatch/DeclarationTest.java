@@ -7,6 +7,8 @@ import com.rubicell.dispatch.request.Declarations;
 import com.rubicell.dispatch.request.DispatchEvent.DeclarationsChanged;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.Span;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +44,42 @@ class DeclarationTest {
       assertEquals(offer.exportCapacityWatts(), north.exportLimitWatts()[i], "interval " + i);
       assertEquals(offer.importCapacityWatts(), north.importLimitWatts()[i], "interval " + i);
     }
+  }
+
+  @Test
+  void declaresTheLeastPowerThatALaterBookingNeeds() {
+    bookIntervals("empty", 0, 4, 35_000);
+    bookIntervals("charge", 4, 5, -30_000);
+    bookIntervals("discharge", 6, 7, 18_000);
+    Declarations.Region north = fetchNorth().regions().getFirst();
+    assertEquals(0, north.exportLimitWatts()[4]);
+    assertEquals(40_000, north.importLimitWatts()[4]);
+    // The minimum has a margin of 0.01%.
+    assertEquals(-20_003, north.requiredWatts()[4]);
+    assertEquals(0, north.requiredWatts()[5]);
+    fixture.requireRefused(
+        RefusalReason.INSUFFICIENT_CAPACITY, createBooking("low", 4, 5, -19_990, "north"));
+    bookIntervals("least", 4, 5, north.requiredWatts()[4]);
+  }
+
+  @Test
+  void dividesABookingSoThatEachRegionHasItsRequiredPower() {
+    bookIntervals("empty", 0, 4, 35_000);
+    bookIntervals("charge", 4, 5, -30_000);
+    bookIntervals("discharge", 6, 7, 18_000);
+    cluster.requireAccepted(createBooking("both", 4, 5, -22_000));
+    assertEquals(
+        List.of(0L, 0L, 0L),
+        fixture.fetchNorthSchedule().spans().stream()
+            .map(DispatchReply.ScheduledSpan::missingWattHours)
+            .toList());
+  }
+
+  @Test
+  void computesAFewRegionsAgainForEachQuery() {
+    long computedMillis = fetchNorth().regions().getFirst().computedMillis();
+    cluster.runForMillis(1_000);
+    assertTrue(fetchNorth().regions().getFirst().computedMillis() >= computedMillis + 1_000);
   }
 
   @Test
@@ -101,14 +139,20 @@ class DeclarationTest {
   }
 
   private void bookIntervals(String id, int firstInterval, int endInterval, long watts) {
+    cluster.requireAccepted(createBooking(id, firstInterval, endInterval, watts, "north"));
+  }
+
+  private InstructionRequest createBooking(
+      String id, int firstInterval, int endInterval, long watts, String... regionIds) {
     long startMillis =
         (fixture.getNowMillis() / Declarations.INTERVAL_MILLIS + 1) * Declarations.INTERVAL_MILLIS;
     int second = (int) ((startMillis - fixture.originMillis) / 1000);
-    fixture.bookNorth(
+    return fixture.createBooking(
         id,
         second + firstInterval * INTERVAL_SECONDS,
         second + endInterval * INTERVAL_SECONDS,
-        watts);
+        watts,
+        regionIds);
   }
 
   private List<DeclarationsChanged> listChanges() {

@@ -9,8 +9,11 @@ import java.util.List;
  * each battery and block. It shares no code with the projection.
  */
 final class ExactOffer {
-  /** No watt-hour of a booking is given up for the offer's sake. */
-  private static final double BOOKING_WEIGHT = 1_000;
+  /**
+   * No watt-hour of a booking is given up for the offer's sake. Each import between them can
+   * multiply its worth by 10.
+   */
+  private static final double BOOKING_WEIGHT = 1_000_000;
 
   private static final double EPSILON = 1e-7;
 

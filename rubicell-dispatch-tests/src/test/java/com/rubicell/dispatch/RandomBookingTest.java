@@ -7,7 +7,6 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -247,9 +246,7 @@ class RandomBookingTest {
     var summary = ratios.stream().mapToDouble(Double::doubleValue).summaryStatistics();
     assertTrue(summary.getCount() > 140 && summary.getMax() <= 1.000_001, summary.toString());
     assertTrue(summary.getAverage() >= 0.98, summary.toString());
-    KnownIssue.expectFailure(
-        "beside dozens of reversing blocks that are sold out, 1 offer in 100 is under 90%",
-        () -> assertTrue(summary.getMin() >= 0.9, summary.toString()));
+    assertTrue(summary.getMin() >= 0.9, summary.toString());
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import com.rubicell.dispatch.query.ProjectionJob;
 import com.rubicell.dispatch.schedule.DeferredRisks;
 import com.rubicell.dispatch.schedule.DeferredRisks.Cause;
 import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.RegionConditions;
@@ -62,7 +63,7 @@ final class BookingRiskReporter {
 
   private static List<EnergyDeficit> listDeficits(EnergyProjection projection, Cause cause) {
     List<Schedule.Level> levels = projection.getScheduledLevels();
-    long[] missingWattHours = projection.computeMissingWattHours();
+    long[] missingWattHours = projection.computeMissingWattHours(Effort.FULL);
     List<EnergyDeficit> deficits = new ArrayList<>();
     for (int i = 0; i < levels.size(); i++) {
       Schedule.Level level = levels.get(i);

@@ -41,10 +41,13 @@ final class EventWarmUp {
     Event event = Event.parse(message, List.of(Event.SETPOINT), now);
     String id = Ids.computeHash(event.id(), now);
     List<Segment> segments = Segment.computeEffectiveSchedule(List.of(event), Event.SETPOINT, now);
-    return BookingPlan.compute(Map.of(id, segments), List.of(), id, now, /* reliesOnDisplacement= */ true)
+    return BookingPlan.compute(
+            Map.of(id, segments), List.of(), id, now, /* reliesOnDisplacement= */ true)
         .bookings()
         .stream()
-        .map(segment -> segment.createInstruction(id, now, "example", BigDecimal.ONE).toJson().toString())
+        .map(
+            segment ->
+                segment.createInstruction(id, now, "example", BigDecimal.ONE).toJson().toString())
         .toList();
   }
 }

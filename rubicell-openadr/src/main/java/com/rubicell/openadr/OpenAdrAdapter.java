@@ -52,7 +52,8 @@ public final class OpenAdrAdapter implements AutoCloseable {
             .description(
                 "From a notification's arrival until the cluster has accepted its first change.")
             .serviceLevelObjectives(
-                IntStream.of(5, 10, 15, 20, 25, 30, 40, 50, 60, 70, 80, 100, 150, 250, 500, 1000, 5000)
+                IntStream.of(
+                        5, 10, 15, 20, 25, 30, 40, 50, 60, 70, 80, 100, 150, 250, 500, 1000, 5000)
                     .mapToObj(Duration::ofMillis)
                     .toArray(Duration[]::new))
             .register(registry);

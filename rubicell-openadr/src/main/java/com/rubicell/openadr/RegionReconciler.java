@@ -4,14 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.InstructionStatus;
 import com.rubicell.client.operator.OperatorClient;
-import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.client.operator.ScheduledSpan;
-import com.rubicell.model.dispatch.ProfilePoints;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,7 +169,8 @@ final class RegionReconciler implements Reconciler {
 
   private InstructionResult submitBooking(String id, Segment segment) throws InterruptedException {
     return submitInOrder(
-        issuedAt -> client.submit(segment.createInstruction(id, issuedAt, regionId, getPrice(segment))));
+        issuedAt ->
+            client.submit(segment.createInstruction(id, issuedAt, regionId, getPrice(segment))));
   }
 
   /** Two instances may both cancel an instruction. The second cancellation displaces nothing. */

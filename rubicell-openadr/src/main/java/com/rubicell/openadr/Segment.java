@@ -1,15 +1,15 @@
 package com.rubicell.openadr;
 
-import java.util.Optional;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.client.operator.OperatorInstruction;
+import com.rubicell.model.dispatch.ProfilePoints;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A constant value that an event requests for a time.

@@ -28,6 +28,7 @@ class ArchitectureTest {
   /** A module may use only the modules before it. */
   private static final List<String> MODULE_ORDER =
       List.of(
+          "numeric",
           "protocol",
           "journal",
           "model",

@@ -31,6 +31,7 @@ public final class DeclarationRoutes {
           "baseline_w",
           "export_limit_w",
           "import_limit_w",
+          "required_w",
           "computed_at");
 
   private final DispatchAccess access;
@@ -108,6 +109,7 @@ public final class DeclarationRoutes {
       Arrays.stream(region.baselineWatts()).forEach(element.putArray("baseline_w")::add);
       Arrays.stream(region.exportLimitWatts()).forEach(element.putArray("export_limit_w")::add);
       Arrays.stream(region.importLimitWatts()).forEach(element.putArray("import_limit_w")::add);
+      Arrays.stream(region.requiredWatts()).forEach(element.putArray("required_w")::add);
     }
     return json + "\n";
   }
@@ -132,6 +134,7 @@ public final class DeclarationRoutes {
             region.baselineWatts()[i],
             region.exportLimitWatts()[i],
             region.importLimitWatts()[i],
+            region.requiredWatts()[i],
             computedAt);
       }
     }

@@ -345,6 +345,7 @@ public final class FleetRoutes {
           .put("excluded_count", region.excludedCount())
           .put("export_capacity_w", region.exportCapacityWatts())
           .put("import_capacity_w", region.importCapacityWatts())
+          .put("required_w", region.requiredWatts())
           .put("instruction_index", region.instructionIndex())
           .put("instructed_w", region.instructedWatts())
           .put("shortfall_w", region.shortfallWatts())

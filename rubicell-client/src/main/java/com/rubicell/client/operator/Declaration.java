@@ -5,13 +5,18 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a region can sustain during one half hour. The limits are magnitudes. */
+/**
+ * What a region can sustain during one half hour. The limits are magnitudes.
+ *
+ * @param requiredWatts as in {@link RegionCapacity}
+ */
 public record Declaration(
     String regionId,
     Instant startAt,
     long baselineWatts,
     long exportLimitWatts,
     long importLimitWatts,
+    long requiredWatts,
     Instant computedAt) {
   static List<Declaration> listFromJson(JsonNode json) {
     Instant start = Instant.parse(json.path("start_at").asText());
@@ -26,6 +31,7 @@ public record Declaration(
                 region.path("baseline_w").path(i).asLong(),
                 region.path("export_limit_w").path(i).asLong(),
                 region.path("import_limit_w").path(i).asLong(),
+                region.path("required_w").path(i).asLong(),
                 computedAt));
       }
     }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.BatteryRating;
@@ -52,7 +53,8 @@ class OfferCostTest {
               new ArrayList<>());
     }
     assertEquals(
-        0, Arrays.stream(createPlanner().getProjection(0).computeMissingWattHours()).sum());
+        0,
+        Arrays.stream(createPlanner().getProjection(0).computeMissingWattHours(Effort.FULL)).sum());
     assertEquals(0, Collections.frequency(offers, 0L));
   }
 

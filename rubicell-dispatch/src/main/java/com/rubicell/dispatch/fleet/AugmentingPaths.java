@@ -18,6 +18,7 @@ final class AugmentingPaths {
   private final ShareTable table;
   private final int flowCount;
   private final int rowCount;
+  private long blockedJoules = Long.MAX_VALUE;
   private boolean hasMetFullRow;
 
   AugmentingPaths(ShareTable table) {
@@ -27,10 +28,16 @@ final class AugmentingPaths {
   }
 
   /**
-   * Returns whether a row's room has stopped a search. If not, the last failure was a minimum cut.
+   * If the last search failed, returns the losses of other flows that fill the rows which stopped
+   * it. Without those losses, it would have been a minimum cut.
    */
-  boolean hasMetFullRow() {
-    return hasMetFullRow;
+  long getBlockedJoules() {
+    return blockedJoules;
+  }
+
+  /** Returns whether the last search failed, and no row's room had stopped it. */
+  boolean hasFoundMinimumCut() {
+    return blockedJoules == 0 && !hasMetFullRow;
   }
 
   /** Gives a flow up to {@code joules} more, or makes room for that. Returns whether it could. */
@@ -38,17 +45,24 @@ final class AugmentingPaths {
     Direction direction = table.getDirection(index);
     long[][] visitedRows = new long[flowCount + 1][table.getWordCount()];
     IntArrayList path = findPath(direction, index, flowCount, visitedRows);
+    blockedJoules = Long.MAX_VALUE;
+    hasMetFullRow = false;
     if (!path.isEmpty()) {
       return applyPath(direction, path, listCapacities(direction, path), joules);
     }
+    long importedJoules = 0;
     for (int importIndex = 1; importIndex < flowCount; importIndex++) {
       BitSet fullRows = listFullRows(direction, importIndex, visitedRows);
       hasMetFullRow |= !fullRows.isEmpty();
+      for (int row = fullRows.nextSetBit(0); row >= 0; row = fullRows.nextSetBit(row + 1)) {
+        importedJoules += importIndex == index ? 0 : table.getShareJoules(importIndex, row);
+      }
       if (!fullRows.isEmpty()
           && moveLosses(importIndex, fullRows, 10 * joules + MIN_CYCLE_JOULES)) {
         return true;
       }
     }
+    blockedJoules = importedJoules - UsableEnergy.deductLoss(importedJoules);
     return false;
   }
 

@@ -127,6 +127,25 @@ final class ShareTable {
     return shares[index][row];
   }
 
+  /** Returns 0 for a row whose usable energy is negative before that flow. */
+  long getMaxShareJoules(int index, int row) {
+    return maxShares[index][row];
+  }
+
+  /** Returns whether a baseline leaves a row with nothing that the homes could still take. */
+  boolean isSaturatedByBaseline(int index, int row) {
+    return limitJoules[index][row] > 0
+        && getSlackJoules(getDirection(index), index, row) <= -energy.getLevelJoules(row);
+  }
+
+  boolean hasNegativeRow() {
+    return IntStream.range(0, getRowCount())
+        .anyMatch(
+            row ->
+                initialEnergy.getJoules(Direction.EXPORT, row) < 0
+                    || initialEnergy.getJoules(Direction.IMPORT, row) < 0);
+  }
+
   long getStepCount() {
     return stepCount;
   }
@@ -219,6 +238,19 @@ final class ShareTable {
               maxShares[index][row] - shares[index][row]);
       shares[index][row] += joules;
       missingJoules[index] -= joules;
+    }
+  }
+
+  /** Adds {@code changes} by row, within the power limits and the flow's energy. */
+  void addToShares(int index, long[] changes) {
+    for (int row = 0; row < getRowCount(); row++) {
+      long share = shares[index][row];
+      long joules = Math.clamp(changes[row], -share, maxShares[index][row] - share);
+      shares[index][row] += joules;
+      missingJoules[index] -= joules;
+    }
+    for (int row = 0; row < getRowCount(); row++) {
+      removeSurplus(index, row);
     }
   }
 

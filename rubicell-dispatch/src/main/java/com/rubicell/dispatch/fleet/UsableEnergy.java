@@ -130,6 +130,10 @@ public final class UsableEnergy {
     return joules[direction.ordinal()][row];
   }
 
+  long getLevelJoules(int row) {
+    return levelJoules[row];
+  }
+
   void copyRow(int row, UsableEnergy source) {
     joules[0][row] = source.joules[0][row];
     joules[1][row] = source.joules[1][row];

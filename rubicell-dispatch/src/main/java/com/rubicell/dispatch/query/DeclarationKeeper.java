@@ -2,9 +2,9 @@ package com.rubicell.dispatch.query;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.LeaderLog;
-import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.market.RegionBaseline;
 import com.rubicell.dispatch.request.Declarations;
+import com.rubicell.dispatch.schedule.PowerRange;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.RegionConditions;
@@ -45,6 +45,9 @@ final class DeclarationKeeper {
   private static final long PAUSE_NANOS_PER_STEP = 180;
   private static final long PAUSE_NANOS_PER_CAPTURE_STEP = 6_000;
 
+  /** The pauses that queries may owe for regions whose inputs have not changed. */
+  private static final long MAX_REFRESH_DEBT_NANOS = 1_000_000_000;
+
   private final LeaderLog log;
   private final DispatchState state;
   private final RegionConditions conditions;
@@ -54,6 +57,7 @@ final class DeclarationKeeper {
   private Span changedSpan = new Span(0, 0);
   private long lastQueryMillis = Long.MIN_VALUE;
   private long lastEntryMillis;
+  private long refreshDebtNanos;
   private long inputVersion;
   private int nextRegionIndex;
   private int runningCount;
@@ -67,6 +71,9 @@ final class DeclarationKeeper {
     private @Nullable Inputs inputs;
     private DeclarationTable announcedTable = new DeclarationTable(0, 0, List.of());
     private @Nullable ProjectionJob<DeclarationTable.Row> job;
+
+    /** The pause that its last job has earned. */
+    private long pauseNanos;
   }
 
   /** It awaits tables that were begun from {@code arrivalIndex} on. */
@@ -91,7 +98,10 @@ final class DeclarationKeeper {
   void awaitRegions(List<String> regionIds, Runnable task) {
     lastQueryMillis = log.getTimeMillis();
     var waiter = new Waiter(new BitSet(), log.getAppliedIndex(), task);
-    streamIndexes(regionIds).filter(this::isOutdated).forEach(waiter.regionIndexes()::set);
+    boolean refreshesAll = reserveRefresh(regionIds);
+    streamIndexes(regionIds)
+        .filter(index -> refreshesAll || isOutdated(index))
+        .forEach(waiter.regionIndexes()::set);
     if (waiter.regionIndexes().isEmpty()) {
       task.run();
       return;
@@ -105,6 +115,19 @@ final class DeclarationKeeper {
           }
         });
     startJobs();
+  }
+
+  /**
+   * Charges and measured baselines change without notice, so a query for a few regions computes
+   * them again. Returns false if that would exceed the budget of all such queries.
+   */
+  private boolean reserveRefresh(List<String> regionIds) {
+    long costNanos = streamIndexes(regionIds).mapToLong(i -> getRegion(i).pauseNanos).sum();
+    if (costNanos + refreshDebtNanos > MAX_REFRESH_DEBT_NANOS) {
+      return false;
+    }
+    refreshDebtNanos += costNanos;
+    return true;
   }
 
   Declarations createReply(List<String> regionIds) {
@@ -166,6 +189,7 @@ final class DeclarationKeeper {
 
   private void handleTick() {
     log.schedule(TICK_NANOS, this::handleTick);
+    refreshDebtNanos = Math.max(0, refreshDebtNanos - TICK_NANOS);
     if (isFollowed()) {
       startJobs();
       journalChanges();
@@ -232,14 +256,10 @@ final class DeclarationKeeper {
       BookingPlanner planner, int regionIndex, Span span, RegionBaseline baseline) {
     if (span.startMillis() <= planner.getTimeMillis()) {
       // It has begun during the job, so no reply has it.
-      return () -> new DeclarationTable.Row(0, 0, 0);
+      return () -> new DeclarationTable.Row(0, PowerRange.ZERO);
     }
     RegionOffer offer = planner.captureOffer(regionIndex, span);
-    return () ->
-        new DeclarationTable.Row(
-            baseline.computeMeanWatts(span),
-            offer.computeWatts(Direction.EXPORT),
-            offer.computeWatts(Direction.IMPORT));
+    return () -> new DeclarationTable.Row(baseline.computeMeanWatts(span), offer.computeRange());
   }
 
   private void setTable(int regionIndex, DeclarationTable table) {
@@ -264,6 +284,8 @@ final class DeclarationKeeper {
   private void finishJob(int regionIndex, long appliedIndex, long stepCount) {
     RegionState region = getRegion(regionIndex);
     long captureStepCount = Objects.requireNonNull(region.job).getCaptureStepCount();
+    region.pauseNanos =
+        stepCount * PAUSE_NANOS_PER_STEP + captureStepCount * PAUSE_NANOS_PER_CAPTURE_STEP;
     region.job = null;
     runningCount--;
     for (Waiter waiter : List.copyOf(waiters)) {
@@ -277,7 +299,7 @@ final class DeclarationKeeper {
     if (!isPausing) {
       isPausing = true;
       log.schedule(
-          stepCount * PAUSE_NANOS_PER_STEP + captureStepCount * PAUSE_NANOS_PER_CAPTURE_STEP,
+          region.pauseNanos,
           () -> {
             isPausing = false;
             if (isFollowed()) {

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.query;
 
 import com.rubicell.dispatch.request.Declarations;
+import com.rubicell.dispatch.schedule.PowerRange;
 import com.rubicell.model.dispatch.Span;
 import java.util.List;
 import java.util.Optional;
@@ -15,13 +16,21 @@ record DeclarationTable(long computedMillis, long startMillis, List<Row> rows) {
   /** A change of at most this part of the region's greatest limit is not announced. */
   private static final int TOLERANCE_DIVISOR = 50;
 
-  record Row(long baselineWatts, long exportWatts, long importWatts) {
+  record Row(long baselineWatts, PowerRange range) {
     long computeDistanceWatts(Row other) {
       return Math.max(
           Math.abs(baselineWatts - other.baselineWatts),
           Math.max(
-              Math.abs(exportWatts - other.exportWatts),
-              Math.abs(importWatts - other.importWatts)));
+              Math.abs(range.minWatts() - other.range.minWatts()),
+              Math.abs(range.maxWatts() - other.range.maxWatts())));
+    }
+
+    long getExportWatts() {
+      return range.getExportWatts();
+    }
+
+    long getImportWatts() {
+      return range.getImportWatts();
     }
   }
 
@@ -47,8 +56,9 @@ record DeclarationTable(long computedMillis, long startMillis, List<Row> rows) {
             regionId,
             computedMillis,
             listColumn(firstRow, Row::baselineWatts),
-            listColumn(firstRow, Row::exportWatts),
-            listColumn(firstRow, Row::importWatts)));
+            listColumn(firstRow, Row::getExportWatts),
+            listColumn(firstRow, Row::getImportWatts),
+            listColumn(firstRow, row -> row.range().getRequiredWatts())));
   }
 
   /**
@@ -58,7 +68,7 @@ record DeclarationTable(long computedMillis, long startMillis, List<Row> rows) {
   Optional<Span> findChange(DeclarationTable earlier) {
     long toleranceWatts =
         rows.stream()
-                .mapToLong(row -> Math.max(row.exportWatts(), row.importWatts()))
+                .mapToLong(row -> Math.max(row.getExportWatts(), row.getImportWatts()))
                 .max()
                 .orElse(0)
             / TOLERANCE_DIVISOR;

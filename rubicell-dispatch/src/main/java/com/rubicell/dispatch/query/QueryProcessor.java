@@ -25,6 +25,8 @@ import com.rubicell.dispatch.request.TelemetrySample;
 import com.rubicell.dispatch.restriction.RestrictionQueries;
 import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
+import com.rubicell.dispatch.schedule.PowerRange;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.dispatch.split.BookingPlanner;
@@ -84,8 +86,6 @@ public final class QueryProcessor {
 
   /** A query that projects every region can take a second, so others do not wait for it. */
   private final PacedQueue projectionQueries = new PacedQueue();
-
-  private record RegionCapacity(long exportWatts, long importWatts) {}
 
   private final class PacedQueue {
     private final FairQueryQueue queue = new FairQueryQueue();
@@ -185,13 +185,12 @@ public final class QueryProcessor {
       DispatchRequest.Query query, ObjLongConsumer<DispatchReply> replyHandler) {
     switch (query) {
       case DispatchRequest.GetFleet fleetQuery when fleetQuery.startMillis().isPresent() ->
-          this.<RegionCapacity>startJob(
+          this.<PowerRange>startJob(
               state.getRegionCount(),
               (planner, regionIndex) -> captureCapacity(planner, regionIndex, fleetQuery),
               // A region that was added meanwhile has no available battery yet.
               capacities ->
-                  describeFleet(
-                      i -> i < capacities.size() ? capacities.get(i) : new RegionCapacity(0, 0)),
+                  describeFleet(i -> i < capacities.size() ? capacities.get(i) : PowerRange.ZERO),
               replyHandler);
       case DispatchRequest.ListWarnings _ ->
           startJob(
@@ -447,13 +446,13 @@ public final class QueryProcessor {
     var planner = new BookingPlanner(state, state.getSchedule(), conditions, timeMillis);
     return describeFleet(
         i ->
-            new RegionCapacity(
-                planner.deductUncontrolledOutput(i, Direction.EXPORT, timeMillis, watts[0][i]),
-                planner.deductUncontrolledOutput(i, Direction.IMPORT, timeMillis, watts[1][i])));
+            new PowerRange(
+                -planner.deductUncontrolledOutput(i, Direction.IMPORT, timeMillis, watts[1][i]),
+                planner.deductUncontrolledOutput(i, Direction.EXPORT, timeMillis, watts[0][i])));
   }
 
   /** Everything but the capacities belongs to the reply's index and time. */
-  private DispatchReply.FleetStatus describeFleet(IntFunction<RegionCapacity> capacitySource) {
+  private DispatchReply.FleetStatus describeFleet(IntFunction<PowerRange> capacitySource) {
     long timeMillis = log.getTimeMillis();
     return new DispatchReply.FleetStatus(
         log.getAppliedIndex(),
@@ -465,7 +464,7 @@ public final class QueryProcessor {
             .toList());
   }
 
-  private RegionStatus describeRegion(int regionIndex, RegionCapacity capacity, long timeMillis) {
+  private RegionStatus describeRegion(int regionIndex, PowerRange capacity, long timeMillis) {
     Region region = state.getFleet().getRegion(regionIndex);
     int[] counts = region.countByState();
     TelemetrySample.RegionSample sample = sampler.sampleRegion(regionIndex, timeMillis);
@@ -478,8 +477,9 @@ public final class QueryProcessor {
         counts[RegionAvailability.CLOCK_SKEW],
         counts[RegionAvailability.IDENTITY_CONFLICT],
         region.countExcluded(),
-        capacity.exportWatts(),
-        capacity.importWatts(),
+        capacity.getExportWatts(),
+        capacity.getImportWatts(),
+        capacity.getRequiredWatts(),
         sample.instructionIndex(),
         sample.instructedWatts(),
         sample.shortfallWatts(),
@@ -490,16 +490,14 @@ public final class QueryProcessor {
         delivery.countLatestSetpoints(regionIndex));
   }
 
-  private Supplier<RegionCapacity> captureCapacity(
+  private Supplier<PowerRange> captureCapacity(
       BookingPlanner planner, int regionIndex, DispatchRequest.GetFleet query) {
     long timeMillis = planner.getTimeMillis();
     long startMillis = query.startMillis().orElseThrow();
     long endMillis = startMillis + query.durationSeconds() * 1000L;
     if (startMillis > timeMillis) {
       RegionOffer offer = planner.captureOffer(regionIndex, new Span(startMillis, endMillis));
-      return () ->
-          new RegionCapacity(
-              offer.computeWatts(Direction.EXPORT), offer.computeWatts(Direction.IMPORT));
+      return offer::computeRange;
     }
     long[] watts = new long[Direction.values().length];
     if (endMillis > timeMillis) {
@@ -517,7 +515,7 @@ public final class QueryProcessor {
                 region.computeCapacity(direction, durationMillis).totalWatts());
       }
     }
-    return () -> new RegionCapacity(watts[0], watts[1]);
+    return () -> new PowerRange(-watts[1], watts[0]);
   }
 
   private Supplier<DispatchReply> captureSchedule(BookingPlanner planner, String regionId) {
@@ -536,7 +534,7 @@ public final class QueryProcessor {
     }
     EnergyProjection projection = planner.getProjection(regionIndex);
     return () -> {
-      long[] missingWattHours = projection.computeMissingWattHours();
+      long[] missingWattHours = projection.computeMissingWattHours(Effort.FULL);
       List<DispatchReply.ScheduledSpan> spans = new ArrayList<>();
       for (int i = firstPosition; i < levels.size(); i++) {
         Schedule.Level level = levels.get(i);

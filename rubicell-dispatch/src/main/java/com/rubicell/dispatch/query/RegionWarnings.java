@@ -4,6 +4,7 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.market.MarketLedger;
 import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.split.BookingPlanner;
 import java.time.Instant;
@@ -27,7 +28,7 @@ final class RegionWarnings {
     EnergyProjection projection = planner.getProjection(regionIndex);
     return () -> {
       List<Schedule.Level> levels = projection.getScheduledLevels();
-      long[] missingWattHours = projection.computeMissingWattHours();
+      long[] missingWattHours = projection.computeMissingWattHours(Effort.FULL);
       return IntStream.range(0, levels.size())
           .filter(i -> missingWattHours[i] > 0)
           .mapToObj(levels::get)

@@ -22,5 +22,6 @@ public record Declarations(
       long computedMillis,
       long[] baselineWatts,
       long[] exportLimitWatts,
-      long[] importLimitWatts) {}
+      long[] importLimitWatts,
+      long[] requiredWatts) {}
 }

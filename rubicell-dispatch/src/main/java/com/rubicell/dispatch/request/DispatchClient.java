@@ -55,6 +55,10 @@ public final class DispatchClient {
   private static final long QUORUM_TIMEOUT_NANOS = 1_000_000_000;
 
   private static final long ANSWER_TIMEOUT_NANOS = 3_000_000_000L;
+
+  /** The offers of 330 regions that are sold out can take 10 s. */
+  private static final long OFFER_TIMEOUT_NANOS = 20_000_000_000L;
+
   private static final long COMMAND_TIMEOUT_NANOS = 50_000_000_000L;
 
   private final Environment environment;
@@ -217,6 +221,8 @@ public final class DispatchClient {
         switch (request) {
           case DispatchRequest.Submit _ -> submitTimeoutNanos;
           case DispatchRequest.Command _ -> COMMAND_TIMEOUT_NANOS;
+          case DispatchRequest.GetFleet query when query.startMillis().isPresent() ->
+              OFFER_TIMEOUT_NANOS;
           case DispatchRequest.Query _ -> ANSWER_TIMEOUT_NANOS;
         };
     var call =

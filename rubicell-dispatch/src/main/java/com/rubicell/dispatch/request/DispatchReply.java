@@ -166,6 +166,7 @@ public sealed interface DispatchReply
    * One region. Each battery that is not retired is in one of the counts. Capacities are
    * magnitudes.
    *
+   * @param requiredWatts the least level that later bookings need during a future span, or 0
    * @param instructionIndex the instruction in force, or 0
    * @param shortfallWatts the part of {@code instructedWatts} that is not being delivered
    * @param excessWatts the output beyond {@code instructedWatts}, or against it
@@ -184,6 +185,7 @@ public sealed interface DispatchReply
       int excludedCount,
       long exportCapacityWatts,
       long importCapacityWatts,
+      @Since(6) long requiredWatts,
       long instructionIndex,
       long instructedWatts,
       long shortfallWatts,
@@ -204,6 +206,7 @@ public sealed interface DispatchReply
           excludedCount,
           exportCapacityWatts,
           importCapacityWatts,
+          requiredWatts,
           sample.instructionIndex(),
           sample.instructedWatts(),
           sample.shortfallWatts(),

@@ -5,6 +5,7 @@ import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.restriction.RegionRestrictions.Zone;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
 import com.rubicell.dispatch.split.BookingPlanner;
@@ -281,7 +282,8 @@ public final class RestrictionEnforcer {
     int firstPosition = Schedule.findPosition(levels, firstMillis);
     if (firstPosition < levels.size()) {
       slicedBatteryCount += state.getBatteryCount(regionIndex);
-      long[] missingWattHours = planner.getProjection(regionIndex).computeMissingWattHours();
+      long[] missingWattHours =
+          planner.getProjection(regionIndex).computeMissingWattHours(Effort.BOUNDED);
       for (int i = firstPosition; i < levels.size(); i++) {
         if (missingWattHours[i] > 0) {
           present

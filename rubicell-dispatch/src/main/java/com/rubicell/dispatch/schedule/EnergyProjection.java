@@ -7,6 +7,7 @@ import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.EnergyHistogram;
 import com.rubicell.dispatch.fleet.EnergyHistogram.Row;
 import com.rubicell.dispatch.fleet.EnergyPlan;
+import com.rubicell.dispatch.fleet.EnergyPlan.Goal;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Flow;
 import com.rubicell.dispatch.fleet.LimitTiers;
@@ -23,11 +24,11 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,16 +41,6 @@ public final class EnergyProjection {
 
   /** About 10 ms, for a re-split's plan on the node thread. 48 blocks need less than half. */
   private static final long MAX_RESPLIT_STEP_COUNT = 1_500_000;
-
-  /**
-   * Later plans often fail on a longer schedule that is sold to the last joule, so it keeps a
-   * margin.
-   */
-  private static final int MAX_EXACT_FLOW_COUNT = 8;
-
-  private static final int MARGIN_DIVISOR = 500;
-  private static final int PROBE_STEP_DIVISOR = 25;
-  private static final int BISECTION_COUNT = 6;
 
   private final RegionBaseline baseline;
   private final Region region;
@@ -67,34 +58,29 @@ public final class EnergyProjection {
   private final int departingEnd;
   private final int stayingEnd;
   private final int arrivingEnd;
-  private @Nullable Outcome scheduledOutcome;
+  private final Map<Effort, Shortage> scheduledShortages = new EnumMap<>(Effort.class);
 
   /** The flows before the last candidate, which the plans of a search, and of later ones, share. */
   private @Nullable EnergyPlan prefixPlan;
 
   private long stepCount;
 
-  /**
-   * What each level lacks.
-   *
-   * @param missingJoules the energy that it will not move
-   * @param unreservedJoules the part of that which it would also lack without power limits
-   */
-  private record Outcome(long[] missingJoules, long[] unreservedJoules, boolean hasExchange) {
-    long sumMissingJoules() {
-      return Arrays.stream(missingJoules).sum();
+  /** The greatest linear program that a caller can wait for, in steps of about 7 ns. */
+  public enum Effort {
+    /** About 2 ms, for the node thread. */
+    BOUNDED(300_000),
+
+    /** About a second. */
+    FULL(150_000_000);
+
+    private final long maxStepCount;
+
+    Effort(long maxStepCount) {
+      this.maxStepCount = maxStepCount;
     }
 
-    /** Returns an outcome in which each level lacks what it does here beyond {@code allowed}. */
-    Outcome computeIncrease(Outcome allowed) {
-      long[] joules = new long[missingJoules.length];
-      Arrays.setAll(
-          joules,
-          i ->
-              Math.max(
-                  Math.max(0, missingJoules[i] - allowed.missingJoules[i]),
-                  unreservedJoules[i] - allowed.unreservedJoules[i]));
-      return new Outcome(joules, new long[joules.length], hasExchange);
+    boolean allows(EnergyPlan plan) {
+      return plan.estimateOptimizationSteps() <= maxStepCount;
     }
   }
 
@@ -166,8 +152,8 @@ public final class EnergyProjection {
   }
 
   /** Returns the energy that each of the region's scheduled levels lacks. */
-  public long[] computeMissingWattHours() {
-    return Arrays.stream(getScheduledOutcome().missingJoules())
+  public long[] computeMissingWattHours(Effort effort) {
+    return Arrays.stream(getScheduledShortage(effort).missingJoules())
         .map(joules -> Math.ceilDiv(joules, JOULES_PER_WATT_HOUR))
         .toArray();
   }
@@ -176,11 +162,11 @@ public final class EnergyProjection {
    * Returns the scheduled bookings that would lack more energy if the region had {@code newLevels},
    * with what each would then lack.
    */
-  public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels) {
-    Outcome outcome = computeOutcome(newLevels);
+  public List<EnergyDeficit> findIncreasedDeficits(List<Level> newLevels, Effort effort) {
+    Shortage shortage = computeShortage(newLevels, effort, effort);
     List<EnergyDeficit> deficits = new ArrayList<>();
-    if (outcome.sumMissingJoules() > 0) {
-      Outcome increase = outcome.computeIncrease(mapScheduledOutcome(newLevels));
+    if (shortage.sumMissingJoules() > 0) {
+      Shortage increase = shortage.computeIncrease(mapScheduledShortage(newLevels, effort));
       for (int i = 0; i < newLevels.size(); i++) {
         Level level = newLevels.get(i);
         if (increase.missingJoules()[i] > 0
@@ -190,64 +176,36 @@ public final class EnergyProjection {
               new EnergyDeficit(
                   level.instructionIndex(),
                   regionIndex,
-                  Math.ceilDiv(outcome.missingJoules()[i], JOULES_PER_WATT_HOUR)));
+                  Math.ceilDiv(shortage.missingJoules()[i], JOULES_PER_WATT_HOUR)));
         }
       }
     }
     return deficits;
   }
 
-  /**
-   * Returns whether {@link #computeCapacityWatts} can be {@code watts}, at the cost of one plan.
-   */
-  public boolean canHoldWatts(Direction direction, Span span, int fullPowerMillis, long watts) {
-    return computeIncrease(insertCandidate(direction, span, fullPowerMillis, watts))
-            .sumMissingJoules()
-        == 0;
+  long sumLimitWatts(Direction direction, Span span) {
+    return presentEnergy.sumLimitWatts(direction, selectRows(span));
   }
 
-  /**
-   * Returns the greatest power that a new level can hold for {@code fullPowerMillis} of {@code
-   * span}, without taking energy from another.
-   */
-  public long computeCapacityWatts(Direction direction, Span span, int fullPowerMillis) {
-    long limitWatts = presentEnergy.sumLimitWatts(direction, selectRows(span));
-    if (limitWatts == 0) {
-      return 0;
-    }
-    List<Level> levels = insertCandidate(direction, span, fullPowerMillis, limitWatts);
-    List<Flow> flows = listFlows(levels);
-    LongFunction<Outcome> increaseSource =
-        watts -> computeIncrease(insertCandidate(direction, span, fullPowerMillis, watts));
-    if (!EnergyPlan.reverses(flows)) {
-      return searchWatts(increaseSource, limitWatts, fullPowerMillis);
-    }
-    // Planning the candidate after all other levels finds its greatest power in one plan.
-    int flowIndex = findCandidate(flows);
-    EnergyPlan plan = planPrefix(flows).extendWithDeferredFlow(flows, flowIndex);
-    long missingJoules = plan.getMissingJoules(flowIndex);
-    Outcome increase =
-        summarizePlan(plan, flows, levels).computeIncrease(mapScheduledOutcome(levels));
-    if (increase.sumMissingJoules() > missingJoules) {
-      // The others need the candidate, because it displaces what they depend on.
-      return searchWatts(increaseSource, limitWatts, fullPowerMillis);
-    }
-    long estimateWatts =
-        Math.max(0, limitWatts - Proportions.scaleUp(missingJoules, 1000, fullPowerMillis));
-    if (missingJoules > 0 && flows.size() > MAX_EXACT_FLOW_COUNT) {
-      estimateWatts -= estimateWatts / MARGIN_DIVISOR;
-    }
-    // Neither order of planning always finds the most, because an import needs room for its losses.
-    long probeWatts = estimateWatts + estimateWatts / PROBE_STEP_DIVISOR + 1;
-    if (!plan.isOptimal()
-        && probeWatts < limitWatts
-        && increaseSource.apply(probeWatts).sumMissingJoules() == 0) {
-      return Math.max(probeWatts, searchWatts(increaseSource, limitWatts, fullPowerMillis));
-    }
-    return searchWatts(increaseSource, estimateWatts, fullPowerMillis);
+  /** Returns what {@code newLevels} lack beyond what they do in the schedule. */
+  long sumIncreaseJoules(List<Level> newLevels, Effort effort) {
+    Shortage shortage = computeShortage(newLevels, effort, Effort.FULL);
+    return shortage.sumMissingJoules() == 0
+        ? 0
+        : shortage.computeIncrease(mapScheduledShortage(newLevels, Effort.FULL)).sumMissingJoules();
   }
 
-  private static int findCandidate(List<Flow> flows) {
+  Shortage computeIncrease(EnergyPlan plan, List<Level> newLevels) {
+    return Shortage.summarizePlan(plan, newLevels.size())
+        .computeIncrease(mapScheduledShortage(newLevels, Effort.FULL));
+  }
+
+  EnergyPlan optimizePlan(EnergyPlan plan, List<Level> newLevels, Goal goal) {
+    return countPlan(
+        plan.optimize(mapScheduledShortage(newLevels, Effort.FULL).divideAmongFlows(plan), goal));
+  }
+
+  static int findCandidate(List<Flow> flows) {
     for (int index = 0; index < flows.size(); index++) {
       if (flows.get(index).kind() == Flow.Kind.CANDIDATE_LEVEL) {
         return index;
@@ -257,7 +215,7 @@ public final class EnergyProjection {
   }
 
   /** The flow before the candidate is left out, because a later start would lengthen a baseline. */
-  private EnergyPlan planPrefix(List<Flow> flows) {
+  EnergyPlan planPrefix(List<Flow> flows) {
     List<Flow> prefix = flows.subList(0, Math.max(0, findCandidate(flows) - 1));
     prefixPlan =
         prefixPlan != null && prefixPlan.isPrefixOf(prefix)
@@ -267,46 +225,10 @@ public final class EnergyProjection {
     return prefixPlan;
   }
 
-  private List<Level> insertCandidate(
-      Direction direction, Span span, int fullPowerMillis, long watts) {
-    return previewInsertion(
-        Profile.createConstant(span.startMillis(), fullPowerMillis, direction.getSign() * watts),
-        span);
-  }
-
-  private Outcome computeIncrease(List<Level> levels) {
-    List<Flow> flows = listFlows(levels);
-    Outcome outcome = summarizePlan(planPrefix(flows).extend(flows), flows, levels);
-    return outcome.sumMissingJoules() == 0
-        ? outcome
-        : outcome.computeIncrease(mapScheduledOutcome(levels));
-  }
-
-  private static long searchWatts(
-      LongFunction<Outcome> increaseSource, long maxWatts, int fullPowerMillis) {
-    long watts = maxWatts;
-    long upperWatts = watts;
-    for (int iteration = 0; watts > 0; iteration++) {
-      Outcome increase = increaseSource.apply(watts);
-      if (increase.sumMissingJoules() == 0) {
-        break;
-      }
-      // Newton's method. In one direction, each joule less removes a joule of the increase, so one
-      // step is exact. Otherwise it may remove less, and growing steps bound the iterations.
-      long stepWatts = Proportions.scaleUp(increase.sumMissingJoules(), 1000, fullPowerMillis);
-      upperWatts = increase.hasExchange() ? watts : 0;
-      watts = Math.max(0, watts - (Math.min(watts, stepWatts) << Math.max(0, iteration - 2)));
-    }
-    // After exchanges, a joule less may also remove more, so the last step may have been too long.
-    for (int i = 0; i < BISECTION_COUNT && watts + watts / 32 + 1 < upperWatts; i++) {
-      long probeWatts = i == 0 ? watts + watts / 32 + 1 : (watts + upperWatts) / 2;
-      if (increaseSource.apply(probeWatts).sumMissingJoules() == 0) {
-        watts = probeWatts;
-      } else {
-        upperWatts = probeWatts;
-      }
-    }
-    return watts;
+  /** Adds the work of {@code plan} to {@link #getStepCount}, and returns it. */
+  EnergyPlan countPlan(EnergyPlan plan) {
+    stepCount += plan.getStepCount() + 60 + 3L * arrivingEnd;
+    return plan;
   }
 
   /** Returns whether every level is delivered if the splits are ordered only after a time. */
@@ -314,9 +236,7 @@ public final class EnergyProjection {
     UsableEnergy energy = presentEnergy.createCopy();
     deductAnySplit(energy, scheduledLevels, timeMillis + millis, new Flow.Rows(0, stayingEnd));
     List<Flow> flows = listFlows(scheduledLevels);
-    return summarizePlan(EnergyPlan.createBounded(energy, flows, 0), flows, scheduledLevels)
-            .sumMissingJoules()
-        == 0;
+    return !countPlan(EnergyPlan.createBounded(energy, flows, 0)).hasShortage();
   }
 
   /**
@@ -330,10 +250,11 @@ public final class EnergyProjection {
     if (flowIndex >= 0
         && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
         && EnergyPlan.reverses(flows)
-        && summarizePlan(EnergyPlan.createBounded(presentEnergy, flows, 0), flows, scheduledLevels)
-                .sumMissingJoules()
-            > 0) {
+        && countPlan(EnergyPlan.createBounded(presentEnergy, flows, 0)).hasShortage()) {
       var plan = EnergyPlan.createBounded(addMargins(estimate), flows, MAX_RESPLIT_STEP_COUNT);
+      if (plan.getStepCount() + plan.estimateOptimizationSteps() <= MAX_RESPLIT_STEP_COUNT) {
+        plan = improvePlan(plan);
+      }
       for (int row = 0; row < stayingEnd && plan.hasExchange(); row++) {
         joulesByGroup.addTo(rows.get(row).groupKey(), plan.getShareJoules(flowIndex, row));
       }
@@ -386,17 +307,30 @@ public final class EnergyProjection {
     flows.getFlows().forEach(energy::deductWorstCase);
   }
 
-  private Outcome getScheduledOutcome() {
-    if (scheduledOutcome == null) {
-      scheduledOutcome = computeOutcome(scheduledLevels);
+  private Shortage getScheduledShortage(Effort effort) {
+    return scheduledShortages.computeIfAbsent(
+        effort,
+        _ -> {
+          EnergyPlan plan = countPlan(EnergyPlan.create(presentEnergy, listFlows(scheduledLevels)));
+          return Shortage.summarizePlan(
+              effort.allows(plan) ? improvePlan(plan) : plan, scheduledLevels.size());
+        });
+  }
+
+  /** Returns {@code plan} unless the linear program finds one that lacks less. */
+  private EnergyPlan improvePlan(EnergyPlan plan) {
+    if (plan.isOptimal()) {
+      return plan;
     }
-    return scheduledOutcome;
+    long[] excessJoules = plan.getFlows().stream().mapToLong(Flow::excessJoules).toArray();
+    EnergyPlan optimum = countPlan(plan.optimize(excessJoules, Goal.DELIVER));
+    return optimum.sumMissingJoules() < plan.sumMissingJoules() ? optimum : plan;
   }
 
   /** Returns what each of {@code newLevels} lacks in the schedule, or 0 if it is not there. */
-  private Outcome mapScheduledOutcome(List<Level> newLevels) {
-    Outcome old = getScheduledOutcome();
-    var mapped = new Outcome(new long[newLevels.size()], new long[newLevels.size()], false);
+  private Shortage mapScheduledShortage(List<Level> newLevels, Effort effort) {
+    Shortage old = getScheduledShortage(effort);
+    Shortage mapped = Shortage.createEmpty(newLevels.size());
     for (int i = 0; i < newLevels.size(); i++) {
       int oldIndex = Schedule.findPosition(scheduledLevels, newLevels.get(i).span().startMillis());
       if (oldIndex < scheduledLevels.size()
@@ -409,22 +343,25 @@ public final class EnergyProjection {
     return mapped;
   }
 
-  private Outcome computeOutcome(List<Level> levels) {
-    List<Flow> flows = listFlows(levels);
-    return summarizePlan(EnergyPlan.create(presentEnergy, flows), flows, levels);
-  }
-
-  private Outcome summarizePlan(EnergyPlan plan, List<Flow> flows, List<Level> levels) {
-    stepCount += plan.getStepCount() + 60 + 3L * arrivingEnd;
-    var outcome = new Outcome(new long[levels.size()], new long[levels.size()], plan.hasExchange());
-    for (int i = 0; i < flows.size(); i++) {
-      outcome.missingJoules()[flows.get(i).levelIndex()] += plan.getMissingJoules(i);
-      outcome.unreservedJoules()[flows.get(i).levelIndex()] += plan.getUnreservedJoules(i);
+  /** Returns a shortage of {@code newLevels} that exceeds the schedule's as little as possible. */
+  private Shortage computeShortage(List<Level> newLevels, Effort effort, Effort scheduleEffort) {
+    List<Flow> flows = listFlows(newLevels);
+    EnergyPlan plan = countPlan(planPrefix(flows).extend(flows));
+    Shortage shortage = Shortage.summarizePlan(plan, newLevels.size());
+    if (plan.isOptimal() || !effort.allows(plan)) {
+      return shortage;
     }
-    return outcome;
+    Shortage allowed = mapScheduledShortage(newLevels, scheduleEffort);
+    long increaseJoules = shortage.computeIncrease(allowed).sumMissingJoules();
+    if (increaseJoules == 0) {
+      return shortage;
+    }
+    EnergyPlan optimum = countPlan(plan.optimize(allowed.divideAmongFlows(plan), Goal.DELIVER));
+    Shortage least = Shortage.summarizePlan(optimum, newLevels.size());
+    return least.computeIncrease(allowed).sumMissingJoules() < increaseJoules ? least : shortage;
   }
 
-  private List<Flow> listFlows(List<Level> levels) {
+  List<Flow> listFlows(List<Level> levels) {
     var flows = new FlowList(presentEnergy);
     long fromMillis = timeMillis;
     for (int i = 0; i < levels.size(); i++) {

@@ -2,15 +2,19 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
+import com.rubicell.dispatch.schedule.PowerRange;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.ProfilePoints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * Divides a booking among regions, pro rata to what each can promise. It is a snapshot, so {@link
@@ -52,12 +56,36 @@ public final class BookingDivision {
             },
             levelWatts);
     if (refusal.isEmpty()) {
-      List<List<EnergyDeficit>> lists =
-          new ArrayList<>(Collections.nCopies(offers.size(), List.of()));
-      loop.runIterations(offers.size(), i -> lists.set(i, findDeficits(i)));
-      deficits = lists.stream().flatMap(List::stream).toList();
+      listDeficits(loop, _ -> true);
+    }
+    if (!deficits.isEmpty()) {
+      divideWithinRanges(loop);
     }
     return this;
+  }
+
+  /** Gives each region at least what its later bookings need, if the profile allows that. */
+  private void divideWithinRanges(ParallelLoop loop) {
+    PowerRange[] ranges = new PowerRange[offers.size()];
+    loop.runIterations(ranges.length, i -> ranges[i] = offers.get(i).computeRange());
+    if (Arrays.stream(ranges).noneMatch(PowerRange::isEmpty)
+        && RegionShares.divideAroundBaselines(
+            profile,
+            baselineWatts,
+            Arrays.stream(ranges).mapToLong(PowerRange::minWatts).toArray(),
+            Arrays.stream(ranges).mapToLong(PowerRange::maxWatts).toArray(),
+            levelWatts)) {
+      // The search for a range has already planned its constant levels.
+      listDeficits(loop, i -> Arrays.stream(levelWatts[i]).distinct().count() > 1);
+    }
+  }
+
+  private void listDeficits(ParallelLoop loop, IntPredicate positionFilter) {
+    List<List<EnergyDeficit>> lists =
+        new ArrayList<>(Collections.nCopies(offers.size(), List.of()));
+    loop.runIterations(
+        offers.size(), i -> lists.set(i, positionFilter.test(i) ? findDeficits(i) : List.of()));
+    deficits = lists.stream().flatMap(List::stream).toList();
   }
 
   /** Returns the bookings whose missing energy it would increase. */
@@ -104,11 +132,9 @@ public final class BookingDivision {
 
   /** A single region takes the whole profile, so only a refusal needs its capacity. */
   private long computeWeight(int position, Direction direction, long durationMillis) {
-    RegionOffer offer = offers.get(position);
-    long peakWatts = profile.computePeakWatts(direction);
-    return offers.size() == 1 && offer.canHoldWatts(direction, durationMillis, peakWatts)
-        ? peakWatts
-        : offer.computeWatts(direction, durationMillis);
+    long sufficientWatts =
+        offers.size() == 1 ? profile.computePeakWatts(direction) : RegionOffer.UNLIMITED_WATTS;
+    return offers.get(position).computeWatts(direction, durationMillis, sufficientWatts);
   }
 
   private List<EnergyDeficit> findDeficits(int position) {
@@ -120,7 +146,7 @@ public final class BookingDivision {
     var regionProfile =
         new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[position]);
     return projection.findIncreasedDeficits(
-        projection.previewInsertion(regionProfile, profile.getSpan()));
+        projection.previewInsertion(regionProfile, profile.getSpan()), Effort.FULL);
   }
 
   private static List<Level> listOpenLevels(List<Level> levels, long timeMillis) {

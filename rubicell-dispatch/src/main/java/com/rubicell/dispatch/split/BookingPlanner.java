@@ -9,6 +9,7 @@ import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
@@ -253,7 +254,9 @@ public final class BookingPlanner {
     (isLarge ? loop : ParallelLoop.SEQUENTIAL)
         .runIterations(
             levels.size(),
-            i -> deficits.set(i, projections.get(i).findIncreasedDeficits(levels.get(i))));
+            i ->
+                deficits.set(
+                    i, projections.get(i).findIncreasedDeficits(levels.get(i), Effort.BOUNDED)));
     return deficits.stream().flatMap(List::stream).toList();
   }
 

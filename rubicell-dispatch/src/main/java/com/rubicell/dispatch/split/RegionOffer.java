@@ -2,6 +2,8 @@ package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.schedule.EnergyProjection;
+import com.rubicell.dispatch.schedule.OfferSearch;
+import com.rubicell.dispatch.schedule.PowerRange;
 import com.rubicell.model.dispatch.Span;
 
 /**
@@ -11,18 +13,50 @@ import com.rubicell.model.dispatch.Span;
  * @param uncontrolledWatts by direction, see {@link BookingPlanner#deductUncontrolledOutput}
  */
 public record RegionOffer(EnergyProjection projection, Span span, long[] uncontrolledWatts) {
-  /** Returns the magnitude of the greatest constant power. */
-  public long computeWatts(Direction direction) {
-    return computeWatts(direction, span.endMillis() - span.startMillis());
+  static final long UNLIMITED_WATTS = Long.MAX_VALUE / 2;
+
+  /** Capacity queries and declarations state this range, and a booking within it is accepted. */
+  public PowerRange computeRange() {
+    int millis = (int) getDurationMillis();
+    var exports = new OfferSearch(projection, Direction.EXPORT, span, millis);
+    var imports = new OfferSearch(projection, Direction.IMPORT, span, millis);
+    long exportWatts = exports.computeMaxWatts(UNLIMITED_WATTS);
+    long importWatts = imports.computeMaxWatts(UNLIMITED_WATTS);
+    long minWatts = -deductUncontrolledOutput(Direction.IMPORT, importWatts);
+    long maxWatts = deductUncontrolledOutput(Direction.EXPORT, exportWatts);
+    // Between two levels that fit, every level does.
+    if (importWatts == 0 && exportWatts == 0) {
+      return exports.canHoldWatts(0) ? PowerRange.ZERO : PowerRange.EMPTY;
+    } else if (importWatts == 0) {
+      minWatts = exports.computeMinWatts(exportWatts);
+    } else if (exportWatts == 0) {
+      maxWatts = -imports.computeMinWatts(importWatts);
+    }
+    return minWatts <= maxWatts ? new PowerRange(minWatts, maxWatts) : PowerRange.EMPTY;
   }
 
-  long computeWatts(Direction direction, long fullPowerMillis) {
-    long watts = projection.computeCapacityWatts(direction, span, (int) fullPowerMillis);
+  /** Returns the magnitude of the greatest constant power. */
+  public long computeWatts(Direction direction) {
+    return computeWatts(direction, getDurationMillis(), UNLIMITED_WATTS);
+  }
+
+  /** It may stop at a lower result that is at least {@code sufficientWatts}. */
+  long computeWatts(Direction direction, long fullPowerMillis, long sufficientWatts) {
+    return deductUncontrolledOutput(
+        direction,
+        createSearch(direction, fullPowerMillis)
+            .computeMaxWatts(sufficientWatts + uncontrolledWatts[direction.ordinal()]));
+  }
+
+  private long deductUncontrolledOutput(Direction direction, long watts) {
     return Math.max(0, watts - uncontrolledWatts[direction.ordinal()]);
   }
 
-  boolean canHoldWatts(Direction direction, long fullPowerMillis, long watts) {
-    return projection.canHoldWatts(
-        direction, span, (int) fullPowerMillis, watts + uncontrolledWatts[direction.ordinal()]);
+  private OfferSearch createSearch(Direction direction, long fullPowerMillis) {
+    return new OfferSearch(projection, direction, span, (int) fullPowerMillis);
+  }
+
+  private long getDurationMillis() {
+    return span.endMillis() - span.startMillis();
   }
 }

@@ -59,9 +59,16 @@ public final class RegionShares {
    */
   static Optional<Infeasible> divideProfile(
       Profile profile, long[][] baselineWatts, CapacitySource source, long[][] levelWatts) {
-    if (Arrays.stream(baselineWatts).flatMapToLong(Arrays::stream).anyMatch(watts -> watts != 0)
-        && divideAroundBaselines(profile, baselineWatts, source, levelWatts)) {
-      return Optional.empty();
+    if (Arrays.stream(baselineWatts).flatMapToLong(Arrays::stream).anyMatch(watts -> watts != 0)) {
+      long durationMillis = profile.getEndMillis() - profile.startMillis();
+      long[] maxWatts = source.computeWatts(Direction.EXPORT, durationMillis);
+      long[] minWatts =
+          Arrays.stream(source.computeWatts(Direction.IMPORT, durationMillis))
+              .map(watts -> -watts)
+              .toArray();
+      if (divideAroundBaselines(profile, baselineWatts, minWatts, maxWatts, levelWatts)) {
+        return Optional.empty();
+      }
     }
     List<Supply> supplies = listSupplies(profile, source, /* countsWholeRamps= */ false);
     if (levelWatts.length > 1 && profile.divideAtZero().watts().length > profile.watts().length) {
@@ -92,14 +99,12 @@ public final class RegionShares {
    * that none is instructed against the others. A region's level is then not in proportion to the
    * profile, so it must be able to hold each point for the whole duration. Returns false otherwise.
    */
-  private static boolean divideAroundBaselines(
-      Profile profile, long[][] baselineWatts, CapacitySource source, long[][] levelWatts) {
-    long durationMillis = profile.getEndMillis() - profile.startMillis();
-    long[] maxWatts = source.computeWatts(Direction.EXPORT, durationMillis);
-    long[] minWatts =
-        Arrays.stream(source.computeWatts(Direction.IMPORT, durationMillis))
-            .map(watts -> -watts)
-            .toArray();
+  static boolean divideAroundBaselines(
+      Profile profile,
+      long[][] baselineWatts,
+      long[] minWatts,
+      long[] maxWatts,
+      long[][] levelWatts) {
     long minTotalWatts = Arrays.stream(minWatts).sum();
     long maxTotalWatts = Arrays.stream(maxWatts).sum();
     if (Arrays.stream(profile.watts()).anyMatch(w -> w < minTotalWatts || w > maxTotalWatts)) {

@@ -23,6 +23,17 @@ public final class JvmOptions {
   private static final List<String> LIMITED_INLINING_OPTIONS =
       List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000");
 
+  /**
+   * Code that runs once for each connection is compiled while the first ones arrive, and is kept.
+   * Otherwise the compiler takes a quarter of the spare time when a lost site's batteries arrive.
+   */
+  private static final List<String> CONNECTION_CODE_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=2000",
+          "-XX:Tier4CompileThreshold=6000",
+          "-XX:Tier4LoadFeedback=50",
+          "-XX:-UseCodeCacheFlushing");
+
   /** The class archive has another object layout, and would keep 50 MB resident. */
   private static final List<String> COMPACT_HEADER_OPTIONS =
       List.of("-XX:+UseCompactObjectHeaders", "-XX:SharedArchiveFile=");
@@ -111,6 +122,7 @@ public final class JvmOptions {
               "-Xmx2g"));
     } else if (role == NodeRole.GATEWAY) {
       options.addAll(GATEWAY_HEAP_OPTIONS);
+      options.addAll(CONNECTION_CODE_OPTIONS);
     } else if (role == NodeRole.SETTLER) {
       options.addAll(SETTLER_HEAP_OPTIONS);
     } else {

@@ -158,6 +158,14 @@ final class Device {
     }
   }
 
+  void setSuspended(boolean isSuspended) {
+    for (BatterySession session : sessions) {
+      if (session != null) {
+        gateway.delivery.setSuspended(session, isSuspended);
+      }
+    }
+  }
+
   void detachAll() {
     for (int slot = 0; slot < sessions.length; slot++) {
       detachSlot(slot);

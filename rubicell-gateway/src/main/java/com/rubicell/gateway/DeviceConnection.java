@@ -328,6 +328,10 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   public void setSuspended(boolean isRequested) {
     isSuspended = isRequested;
     setInputSuspended(isSuspended);
+    // A single battery may also report on another connection.
+    if (device != null && device.isHub) {
+      device.setSuspended(isSuspended);
+    }
     if (hasOutput && !isSuspended) {
       scheduleFlush();
     }

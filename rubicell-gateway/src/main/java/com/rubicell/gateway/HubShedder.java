@@ -3,52 +3,62 @@ package com.rubicell.gateway;
 import com.rubicell.gateway.OverloadController.Connection;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The part of {@link OverloadController} that handles large hubs. A late read of one takes seconds
- * of its input, so only the rate of statuses shows the capacity. And delivery keeps working for a
- * suspended hub's batteries, so it is disconnected unless the overload ends soon.
+ * of its input and costs no less for each battery. So only the rate of statuses shows the capacity,
+ * and the excess must be suspended before the other hubs fall behind.
  */
 final class HubShedder {
   private static final int MAX_SMALL_BATTERY_COUNT = 16;
 
-  /** Hubs that need more of the measured capacity than this would not catch up. */
-  private static final double MAX_LOAD = 0.9;
+  /** Hubs are suspended once the lag has exceeded this for a whole step. */
+  private static final int MAX_LAG_MILLIS = 1000;
 
-  /** Leaves time for the waiting input, and for the end of the other hubs' sessions. */
-  private static final double TARGET_LOAD = 0.8;
+  private static final int STEP_MILLIS = 500;
+
+  /** Hubs that need more of the measured capacity than this would not catch up. */
+  private static final double MAX_LOAD = 0.95;
+
+  /** Leaves time for the waiting input. What proves to be spare resumes hubs. */
+  private static final double TARGET_LOAD = 0.85;
 
   /** The measured capacity includes the work for hubs that are about to leave, so it is too low. */
   private static final double MAX_SUSPENDED_SHARE = 0.6;
 
-  /** A suspended hub's client waits longer than this. */
-  private static final int GRACE_MILLIS = 3000;
-
-  /** Until disconnected batteries are offline, the work for them lowers the measured capacity. */
-  private static final int MIN_STEP_INTERVAL_MILLIS = 5000;
+  /** The client of a hub that is suspended for longer has left. */
+  private static final int GRACE_MILLIS = 5000;
 
   /**
-   * After hubs were disconnected, each idle second admits this share of the former connections. A
-   * hub's load follows its handshake by several round trips, so all at once would overshoot.
+   * After hubs were disconnected, the first idle second admits this share of the former
+   * connections, and each further one twice as many. A hub's load follows its handshake by seconds.
    */
-  private static final double ADMISSION_SHARE_PER_SECOND = 0.25;
+  private static final double MIN_ADMISSION_SHARE = 0.02;
+
+  /** A lag above this restarts the admission at its lowest rate. */
+  private static final int ADMISSION_LAG_MILLIS = 500;
 
   /** Admission is unlimited again after this long without saturation. */
   private static final int PACING_MILLIS = 20_000;
 
-  /** From the newest to the oldest. */
-  private final SequencedSet<Connection> suspended = new LinkedHashSet<>();
+  /** In the order of suspension. */
+  private final SequencedMap<Connection, Long> suspensionMillisByHub = new LinkedHashMap<>();
 
   private final SequencedSet<Connection> active;
   private final AtomicInteger admissibleCount = new AtomicInteger(Integer.MAX_VALUE);
-  private long suspensionMillis;
-  private long disconnectionMillis = -MIN_STEP_INTERVAL_MILLIS;
+
+  /** Those of the active and the suspended connections, as counted at the last suspension. */
+  private double totalBatteryCount;
+
+  private long overloadedMillis;
   private long pacingEndMillis;
   private int formerConnectionCount;
+  private long admissionIdleMillis;
   private double admissionCredit;
 
   /** Suspended hubs are taken out of {@code active}, which runs from the oldest to the newest. */
@@ -61,11 +71,11 @@ final class HubShedder {
   }
 
   int getSuspendedCount() {
-    return suspended.size();
+    return suspensionMillisByHub.size();
   }
 
   void removeConnection(Connection connection) {
-    suspended.remove(connection);
+    suspensionMillisByHub.remove(connection);
   }
 
   /** Returns whether a handshake may start, and then counts it. Thread-safe. */
@@ -73,20 +83,54 @@ final class HubShedder {
     return admissibleCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
   }
 
-  /** Keeps one connection, because only a read updates the lag. */
-  void suspendExcess(double batteryCapacity, long nowMillis) {
-    if (!suspended.isEmpty() || nowMillis - disconnectionMillis < MIN_STEP_INTERVAL_MILLIS) {
-      return;
+  /**
+   * Suspends the excess, or uses spare time to resume or disconnect a few suspended hubs. The end
+   * of a session costs as much as seconds of its service, which the other hubs would lack.
+   *
+   * @param batteryCapacity the statuses a second that the loop has handled since it became busy
+   */
+  void handleTick(
+      long lagMillis, boolean isIdle, double batteryCapacity, long elapsedMillis, long nowMillis) {
+    overloadedMillis = lagMillis < MAX_LAG_MILLIS ? 0 : overloadedMillis + elapsedMillis;
+    if (overloadedMillis >= STEP_MILLIS) {
+      // The next step waits until the rate shows the effect of this one.
+      overloadedMillis = suspendExcess(batteryCapacity, nowMillis) ? -3 * STEP_MILLIS : 0;
     }
+    boolean isCarried = totalBatteryCount <= MAX_LOAD * batteryCapacity;
+    if (getSuspendedCount() > 0 && (isIdle || isCarried)) {
+      // What this takes soon ends the idle time, unless the capacity has returned.
+      for (int count = 1 + getSuspendedCount() / (isCarried ? 8 : 50); count > 0; count--) {
+        releaseHub(isCarried, nowMillis);
+      }
+    }
+    paceAdmission(lagMillis, isIdle ? elapsedMillis : 0, nowMillis);
+  }
+
+  private void releaseHub(boolean isCarried, long nowMillis) {
+    var entry = suspensionMillisByHub.pollLastEntry();
+    Connection hub = entry.getKey();
+    if (isCarried || nowMillis - entry.getValue() < GRACE_MILLIS) {
+      active.add(hub);
+      hub.setSuspended(false);
+    } else {
+      pacingEndMillis = nowMillis + PACING_MILLIS;
+      hub.disconnectForOverload();
+    }
+  }
+
+  /** Returns whether it has suspended any. It keeps one, because only a read updates the lag. */
+  private boolean suspendExcess(double batteryCapacity, long nowMillis) {
     List<Connection> hubs = new ArrayList<>(active);
     double demand = countBatteries(hubs);
     hubs.removeIf(connection -> !isLargeHub(connection));
     if (hubs.isEmpty() || demand <= MAX_LOAD * batteryCapacity) {
-      return;
+      return false;
     }
-    suspensionMillis = nowMillis;
+    totalBatteryCount = demand + countBatteries(suspensionMillisByHub.keySet());
     formerConnectionCount =
-        Math.max(active.size(), nowMillis < pacingEndMillis ? formerConnectionCount : 0);
+        Math.max(
+            active.size() + getSuspendedCount(),
+            nowMillis < pacingEndMillis ? formerConnectionCount : 0);
     double excessCount =
         Math.min(MAX_SUSPENDED_SHARE, 1 - TARGET_LOAD * batteryCapacity / demand)
             * countBatteries(hubs);
@@ -94,44 +138,25 @@ final class HubShedder {
       if (excessCount > 0 && active.size() > 1) {
         excessCount -= hub.getBatteryCount();
         active.remove(hub);
-        suspended.add(hub);
+        suspensionMillisByHub.put(hub, nowMillis);
         hub.setSuspended(true);
       }
     }
+    return true;
   }
 
-  /** Resumes all suspended hubs if {@code batteryCapacity} covers them too. */
-  void resumeIfCarried(double batteryCapacity, long nowMillis) {
-    if (!suspended.isEmpty()
-        && nowMillis - suspensionMillis < GRACE_MILLIS
-        && countBatteries(active) + countBatteries(suspended) <= MAX_LOAD * batteryCapacity) {
-      while (!suspended.isEmpty()) {
-        active.add(suspended.removeLast());
-        active.getLast().setSuspended(false);
-      }
-    }
-  }
-
-  /**
-   * Disconnects at most one suspended hub. The end of all their sessions at once would stall the
-   * loop for so long that the other hubs left too.
-   *
-   * @param idleMillis the length of this tick if the loop had spare time, and otherwise 0
-   */
-  void handleTick(long idleMillis, boolean isSaturated, long nowMillis) {
-    if (!suspended.isEmpty() && nowMillis - suspensionMillis >= GRACE_MILLIS) {
-      disconnectionMillis = nowMillis;
-      pacingEndMillis = nowMillis + PACING_MILLIS;
-      suspended.removeFirst().disconnectForOverload();
-    }
+  private void paceAdmission(long lagMillis, long idleMillis, long nowMillis) {
     if (nowMillis >= pacingEndMillis) {
       admissibleCount.set(Integer.MAX_VALUE);
       return;
     }
-    if (isSaturated) {
+    admissionIdleMillis += idleMillis;
+    if (lagMillis >= ADMISSION_LAG_MILLIS || getSuspendedCount() > 0) {
       pacingEndMillis = nowMillis + PACING_MILLIS;
+      admissionIdleMillis = 0;
     }
-    admissionCredit += idleMillis * ADMISSION_SHARE_PER_SECOND * formerConnectionCount / 1000;
+    double share = Math.min(1, MIN_ADMISSION_SHARE * Math.pow(2, admissionIdleMillis / 1000.0));
+    admissionCredit += idleMillis * share * formerConnectionCount / 1000;
     int addedCount = (int) admissionCredit;
     admissionCredit -= addedCount;
     if (addedCount > 0 || idleMillis == 0) {

@@ -28,8 +28,6 @@ final class OverloadController {
   /** Batteries report once in this time, and a fan-out to all of them is shorter. */
   private static final int INTERVAL_MILLIS = 1000;
 
-  private static final int HUB_CHECK_MILLIS = INTERVAL_MILLIS / 2;
-
   /** From this lag on, the loop reads as fast as it can. */
   private static final int BUSY_LAG_MILLIS = 50;
 
@@ -68,8 +66,6 @@ final class OverloadController {
   private long tickMillis;
   private long readCount;
   private long workCount;
-  private long hubCheckMillis;
-  private long hubCheckWorkCount;
   private long saturatedMillis;
   private long overloadedMillis;
 
@@ -142,28 +138,14 @@ final class OverloadController {
           Math.min(resumableCount, (int) (RESUMPTION_SHARE * capacity) - active.size());
     }
     resumeConnections(resumableCount);
-    checkHubs(lagMillis < BUSY_LAG_MILLIS);
+    hubs.handleTick(
+        lagMillis,
+        lagMillis < BUSY_LAG_MILLIS,
+        INTERVAL_MILLIS * busyWorkCount / Math.max(1, busyMillis),
+        elapsedMillis,
+        nowMillis);
     suspendedCount = suspended.size() + hubs.getSuspendedCount();
     isSaturated = saturatedMillis >= INTERVAL_MILLIS || suspendedCount > 0;
-    hubs.handleTick(lagMillis < BUSY_LAG_MILLIS ? elapsedMillis : 0, isSaturated, nowMillis);
-  }
-
-  private void checkHubs(boolean hasSpareTime) {
-    if (tickMillis - hubCheckMillis < HUB_CHECK_MILLIS) {
-      return;
-    }
-    // The last interval shows a recovery first, but one fan-out or pause can fill it.
-    double workPerMilli =
-        Math.max(
-            busyWorkCount / Math.max(1, busyMillis),
-            (double) (workCount - hubCheckWorkCount) / (tickMillis - hubCheckMillis));
-    hubCheckMillis = tickMillis;
-    hubCheckWorkCount = workCount;
-    hubs.resumeIfCarried(
-        hasSpareTime ? Double.MAX_VALUE : INTERVAL_MILLIS * workPerMilli, tickMillis);
-    if (overloadedMillis >= INTERVAL_MILLIS) {
-      hubs.suspendExcess(INTERVAL_MILLIS * workPerMilli, tickMillis);
-    }
   }
 
   /** Keeps one connection, because only a read updates the lag. */

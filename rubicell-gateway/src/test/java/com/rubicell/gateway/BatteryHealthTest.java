@@ -124,6 +124,36 @@ class BatteryHealthTest {
   }
 
   @Test
+  void batteryOfASuspendedHubIsDeprioritizedAndOfflineUntilItResumes() {
+    fixture.importRows(GatewayFixture.createRow("b1", "h3"));
+    battery = JsonClient.connectSubscriber(fixture, "hub:h3");
+    battery.sendAttachments("b1");
+    battery.awaitEvent("attached");
+    Runnable reporter =
+        () -> {
+          battery.sendReport(
+              "{'type':'status','slot':0,'boot_id':1,'uptime_ms':%d,'soc_wh':7000}"
+                  .formatted(fixture.simulation.getElapsedNanos() / 1_000_000));
+          fixture.simulation.runFor(Duration.ofSeconds(1));
+        };
+    reporter.run();
+    reporter.run();
+    assertTrue(RegionAvailability.isAvailable(getAvailability()));
+
+    fixture.gateway.findConnection(1).setSuspended(true);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    assertEquals(
+        RegionAvailability.DEPRIORITIZED_LINK_CLASS,
+        RegionAvailability.getLinkClass(getAvailability()));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    assertEquals(RegionAvailability.OFFLINE, getAvailability());
+
+    fixture.gateway.findConnection(1).setSuspended(false);
+    reporter.run();
+    assertTrue(RegionAvailability.isAvailable(getAvailability()));
+  }
+
+  @Test
   void liveSecondsThatAnotherDeviceHasTakenAreAConflict() {
     var clone = new JsonClient(fixture, fixture.startSecondGateway(), Optional.empty());
     clone.sendPacket(JsonClient.createConnect("battery:b1").build());

@@ -38,6 +38,9 @@ final class StreamPoller implements EpollIoHandle {
   /** One hub's input can take as long as a whole batch of single batteries. */
   private static final long MAX_TURN_NANOS = 700_000;
 
+  /** Far behind, the tasks between two turns would otherwise leave input a tenth of the time. */
+  private static final long MAX_LAGGING_TURN_NANOS = 4_000_000;
+
   private static final long MAX_EVENT_INTERVAL_NANOS = 1_000_000;
 
   /** Urgent input is polled more often, so polling needs this many times the rate of events. */
@@ -282,6 +285,10 @@ final class StreamPoller implements EpollIoHandle {
     long startNanos = System.nanoTime();
     int firstIndex = nextEventIndex;
     boolean isDraining = startNanos - drainedNanos >= MIN_DRAINING_LAG_NANOS;
+    long maxTurnNanos =
+        startNanos - drainedNanos < MAX_YIELDING_LAG_NANOS
+            ? MAX_TURN_NANOS
+            : MAX_LAGGING_TURN_NANOS;
     long sum = 0;
     for (int index = firstIndex; index < eventCount; index++) {
       EpollStream stream = findStream(index);
@@ -302,7 +309,7 @@ final class StreamPoller implements EpollIoHandle {
         }
       }
       input.deliverInput();
-    } while (nextEventIndex < eventCount && System.nanoTime() - startNanos < MAX_TURN_NANOS);
+    } while (nextEventIndex < eventCount && System.nanoTime() - startNanos < maxTurnNanos);
     return nextEventIndex - firstIndex;
   }
 

@@ -211,6 +211,18 @@ public final class GatewayDelivery implements EnrolmentView {
     handoverEndMillis = clock.getNowMillis() + CLOSE_DELAY_MILLIS;
   }
 
+  /**
+   * Records whether the battery's input is left unread. Meanwhile it is left out of the region's
+   * totals, and becomes deprioritized and then offline at no cost for its session.
+   */
+  public void setSuspended(BatterySession session, boolean isSuspended) {
+    if (session.isAttached && isSuspended) {
+      session.region.table.setFlags(session.row, SessionTable.SUSPENDED);
+    } else if (session.isAttached) {
+      session.region.table.clearFlags(session.row, SessionTable.SUSPENDED);
+    }
+  }
+
   /** Ends a session. Its unanswered setpoints count for the barrier until their deadlines. */
   public void detach(BatterySession session) {
     if (session.isAttached) {

@@ -12,6 +12,11 @@ import java.util.Objects;
  * end.
  */
 final class SessionExaminer {
+  private static final int MAX_SUSPENDED_OVERDUE_MILLIS =
+      SessionTiming.SILENCE_TIMEOUT_MILLIS
+          - SessionTiming.STATUS_INTERVAL_MILLIS
+          - SessionTiming.STATUS_DELAY_MILLIS;
+
   private final GatewayClock clock;
   private final int windowMillis;
 
@@ -42,7 +47,11 @@ final class SessionExaminer {
     SessionTable table = region.table;
     int count = 0;
     for (int row = 0; row < table.getRowCount() && count < maxCount; row++) {
-      if (table.getFlags(row, SessionTable.EXAMINED | SessionTable.ATTACHED)
+      if (table.hasFlag(row, SessionTable.SUSPENDED)) {
+        if ((int) nowMillis - table.statusDeadlinesMillis[row] > MAX_SUSPENDED_OVERDUE_MILLIS) {
+          table.states[row] = RegionAvailability.OFFLINE;
+        }
+      } else if (table.getFlags(row, SessionTable.EXAMINED | SessionTable.ATTACHED)
           == SessionTable.ATTACHED) {
         examineIfDue(Objects.requireNonNull(table.findSession(row)), nowMillis);
         count++;
@@ -58,7 +67,8 @@ final class SessionExaminer {
     int[] rows = table.sortRowsByOffset(region.getRosterRows()::get);
     byte[] states = new byte[rows.length];
     for (int index = 0; index < rows.length; index++) {
-      if (table.states[rows[index]] == RegionAvailability.OFFLINE) {
+      if (table.states[rows[index]] == RegionAvailability.OFFLINE
+          && !table.hasFlag(rows[index], SessionTable.SUSPENDED)) {
         updateState(Objects.requireNonNull(table.findSession(rows[index])), nowMillis);
       }
       states[index] = table.states[rows[index]];

@@ -53,6 +53,9 @@ final class SessionTable {
   /** That setpoint's power is not constant. */
   static final int VARYING = 512;
 
+  /** The gateway lacks the time to read the battery's input, and so also to examine its session. */
+  static final int SUSPENDED = 1024;
+
   int sessionCount;
 
   /** Exceeds every offset that a row has had. */
@@ -267,7 +270,7 @@ final class SessionTable {
     statusDeadlinesMillis[row] = (int) nowMillis;
     groups[row] = null;
     sessionCount--;
-    clearFlags(row, ATTACHED | IDLE | MONITORED);
+    clearFlags(row, ATTACHED | IDLE | MONITORED | SUSPENDED);
   }
 
   /** Tells the row's write group, if it has one, that the row is queued. */

@@ -101,16 +101,37 @@ final class FieldRegion {
   }
 
   /**
-   * Crashes the leader and a gateway, whose batteries connect to the others at random times from
-   * {@code minMillis} to {@code maxMillis}.
+   * Crashes a gateway, whose batteries connect to the others at random times from {@code minMillis}
+   * to {@code maxMillis}.
    */
-  void loseSite(int minMillis, int maxMillis) {
-    fixture.awaitLeader().environment().crash();
+  void loseSite(boolean hasLeader, int minMillis, int maxMillis) {
+    if (hasLeader) {
+      fixture.awaitLeader().environment().crash();
+    }
     gateways.getFirst().environment().crash();
     for (int index = 0; index < batteries.size(); index += GATEWAY_COUNT) {
       fixture.silenceBattery("north-" + index);
       scheduleConnection(
           index, random.nextInt(1, GATEWAY_COUNT), random.nextInt(minMillis, maxMillis));
+    }
+  }
+
+  /**
+   * Restarts the lost gateway, and moves as many batteries to it within {@code durationMillis}.
+   * Each leaves its former session open, as a client does that follows a {@code failover} record.
+   */
+  void restoreSite(int durationMillis) {
+    gateways.set(0, fixture.startGateway(0));
+    for (int index = 0; index < batteries.size(); index++) {
+      int movedIndex = index;
+      if (random.nextInt(GATEWAY_COUNT) == 0) {
+        fixture.simulation.schedule(
+            (1_000L + random.nextInt(durationMillis)) * 1_000_000,
+            () -> {
+              fixture.silenceBattery("north-" + movedIndex);
+              scheduleConnection(movedIndex, 0, 0);
+            });
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.loadtest.field.BatteryModel;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,10 +33,46 @@ class FieldTrackingTest {
     var region = new FieldRegion(1, BATTERY_COUNT, MODEL, /* hasHomes= */ true);
     region.fixture.requireAccepted(region.fixture.createRequest("level", watts, "north"));
     region.fixture.runForMillis(30_000);
-    region.loseSite(3_000, 6_000);
+    region.loseSite(/* hasLeader= */ true, 3_000, 6_000);
     for (int second = 0; second < 40; second += 2) {
       double toleranceWatts = Math.abs(watts) * (second < 16 ? 0.05 : 0.01);
       assertEquals((double) watts, region.measureOutputWatts(2), toleranceWatts, "at " + second);
+    }
+  }
+
+  /**
+   * Leases end 8 to 15 s after the loss, and many batteries arrive while they ramp to their homes.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, 14000", "true, 30000"})
+  void holdsALevelWhileLeasesEndBeforeTheirBatteriesReturn(boolean hasLeader, int maxMillis) {
+    var region = startLevel(3_000_000);
+    region.loseSite(hasLeader, 2_000, maxMillis);
+    assertWindows(region, 3_000_000, 4, 0.01);
+  }
+
+  /** A quarter of the level is the output of released homes, of which two gateways count 3%. */
+  @Test
+  void countsAHomeOnceWhileItsBatteryMovesBack() {
+    var region = startLevel(1_500_000);
+    region.loseSite(/* hasLeader= */ false, 2_000, 6_000);
+    region.fixture.runForMillis(20_000);
+    region.restoreSite(30_000);
+    assertWindows(region, 1_500_000, 3, 0.01);
+  }
+
+  private static FieldRegion startLevel(long watts) {
+    var region = new FieldRegion(1, 3 * BATTERY_COUNT / 2, MODEL, /* hasHomes= */ true);
+    region.fixture.requireAccepted(region.fixture.createRequest("level", watts, "north"));
+    region.fixture.runForMillis(30_000);
+    return region;
+  }
+
+  private static void assertWindows(
+      FieldRegion region, long watts, int windowCount, double tolerance) {
+    for (int window = 0; window < windowCount; window++) {
+      assertEquals(
+          (double) watts, region.measureOutputWatts(10), tolerance * watts, "window " + window);
     }
   }
 }

@@ -272,7 +272,8 @@ final class GatewayDeliveryTest {
     cluster.gateways.get(0).environment.pause();
     cluster.awaitLeader().environment.pause();
 
-    cluster.runForMillis(5500);
+    // This battery has the longest lease.
+    cluster.runForMillis(13_500);
     assertEquals(HALF_CHARGED, cluster.getAvailability(0));
     cluster.runForMillis(1000);
     assertEquals(RegionAvailability.OFFLINE, cluster.getAvailability(0));

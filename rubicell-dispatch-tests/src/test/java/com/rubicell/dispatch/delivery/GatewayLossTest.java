@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.Admission;
@@ -25,22 +24,19 @@ final class GatewayLossTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void batteriesStayAvailableWhileOthersAreStillReconnecting(boolean hasFailover) {
-    for (int index = 0; index < 100; index++) {
-      if (hasFailover && index == 20) {
+  @ValueSource(ints = {-1, 0, 2_400})
+  void batteriesAreOfflineAsTheirLeasesEnd(int failoverMillis) {
+    for (int millis = 0; millis < 15_000; millis += 100) {
+      if (millis == failoverMillis) {
         cluster.awaitLeader().environment.pause();
       }
-      moveBattery(index, 120);
-      assertEquals(0, countOfflineBatteries(), "index=" + index);
+      cluster.runForMillis(100);
+      // Leases of 12 to 15 s were renewed up to 3.3 s before the loss.
+      long count = countOfflineBatteries();
+      assertTrue(millis >= 8_000 || count == 0, "millis=" + millis + " count=" + count);
+      assertTrue(millis != 11_500 || Math.abs(count - 50) <= 15, "count=" + count);
     }
-  }
-
-  @Test
-  void remainingBatteriesAreOfflineOnceNoMoreArrive() {
-    IntStream.range(0, 60).forEach(index -> moveBattery(index, 100));
-    cluster.runForMillis(2500);
-    assertEquals(40, countOfflineBatteries());
+    assertEquals(100, countOfflineBatteries());
   }
 
   @Test
@@ -61,15 +57,6 @@ final class GatewayLossTest {
     byte[] states = cluster.awaitLeader().getAvailability(0);
     assertEquals(
         RegionAvailability.DEPRIORITIZED_LINK_CLASS, RegionAvailability.getLinkClass(states[0]));
-  }
-
-  @Test
-  void failoverDefersNoCorrection() {
-    cluster.awaitLeader().environment.pause();
-    for (int tick = 0; tick < 200; tick++) {
-      cluster.runForMillis(100);
-      assertFalse(cluster.awaitLeader().coordinator.isAwaitingReconnection(0, 0), "tick=" + tick);
-    }
   }
 
   /** A new leader assumes that the gateway sent every open setpoint, which is 12 MB of bitmaps. */

@@ -29,8 +29,9 @@ class SlowGatewayTest {
   void batteriesOfACutOffGatewayAreDeprioritizedAndThenOffline() {
     network.isolateNodes(List.of(gateway.getNodeId()));
     assertStatesAfter(800, "deprioritized preferred deprioritized preferred");
-    assertStatesAfter(4_700, "deprioritized preferred deprioritized preferred");
-    assertStatesAfter(1_000, "offline preferred offline preferred");
+    assertStatesAfter(7_000, "deprioritized preferred deprioritized preferred");
+    assertStatesAfter(5_000, "deprioritized preferred offline preferred");
+    assertStatesAfter(1_700, "offline preferred offline preferred");
     network.unblockAllLinks();
     assertStatesAfter(1_000, "preferred preferred preferred preferred");
   }
@@ -42,7 +43,8 @@ class SlowGatewayTest {
     cluster.runForMillis(failoverMillis);
     cluster.awaitLeader().environment.pause();
     assertStatesAfter(1_000, "deprioritized preferred deprioritized preferred");
-    assertStatesAfter(3_500, "deprioritized preferred deprioritized preferred");
+    assertStatesAfter(6_800 - failoverMillis, "deprioritized preferred deprioritized preferred");
+    assertStatesAfter(5_000, "deprioritized preferred offline preferred");
     assertStatesAfter(2_000, "offline preferred offline preferred");
   }
 

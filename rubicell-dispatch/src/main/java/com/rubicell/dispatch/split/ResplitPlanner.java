@@ -24,6 +24,7 @@ import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.model.dispatch.ZoneShares;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -54,7 +55,6 @@ public final class ResplitPlanner {
   private final FleetChangeStarter fleetChanges;
   private final BookingStarter starter;
   private final Splitter splitter;
-  private final DeliveryCoordinator delivery;
   private final Correction.Source corrections;
   private final RegionTable<SteadyRun> runByRegion = new RegionTable<>();
   private final RegionTable<Check> lastCheckByRegion = new RegionTable<>();
@@ -86,7 +86,6 @@ public final class ResplitPlanner {
       DeliveryCoordinator delivery) {
     this.log = log;
     this.splitter = splitter;
-    this.delivery = delivery;
     this.state = state;
     this.appendedSchedule = appendedSchedule;
     this.fleetChanges = fleetChanges;
@@ -210,7 +209,7 @@ public final class ResplitPlanner {
             timeMillis);
     Profile remainder =
         correction
-            .applyHeldCount(assignment.split().countHeld())
+            .applyHeldCount(countHeldBatteries(assignment, timeMillis))
             .computeRemainder(level.profile(), timeMillis);
     Region region = state.getFleet().getRegion(regionIndex);
     if (startRotationIfDue(regionIndex, Long.signum(remainder.computeWatts(timeMillis)), timeMillis)
@@ -238,12 +237,7 @@ public final class ResplitPlanner {
       lastCheckByRegion.put(regionIndex, check);
       slicedBatteryCount += MIN_RESPLIT_COST / 2;
     }
-    if (check.misfit() != Misfit.OUT_OF_SERVICE
-        && delivery.isAwaitingReconnection(assignment.startIndex(), assignment.setpointIndex())) {
-      return false;
-    }
     if (check.misfit() == Misfit.MATERIAL
-        || check.misfit() == Misfit.OUT_OF_SERVICE
         || state.getUnsent().isConfirmationOverdue(accepted, assignment, timeMillis)
         || (check.misfit() == Misfit.MINOR
             && timeMillis - assignment.timeMillis() >= MINOR_ERROR_DELAY_MILLIS)) {
@@ -255,6 +249,24 @@ public final class ResplitPlanner {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns how many of the held batteries another split would hold. An offline one serves its
+   * home.
+   */
+  private int countHeldBatteries(Schedule.Assignment assignment, long timeMillis) {
+    int regionIndex = assignment.split().regionIndex();
+    BitSet offsets = assignment.split().decodeHeld();
+    int heldCount = offsets.cardinality();
+    offsets.andNot(state.getFleet().getRegion(regionIndex).getReachableOffsets());
+    if (!offsets.isEmpty()) {
+      offsets.andNot(
+          splitter
+              .getReserves()
+              .listHeldOffsets(regionIndex, timeMillis, assignment.profile().getEndMillis()));
+    }
+    return heldCount - offsets.cardinality();
   }
 
   /**

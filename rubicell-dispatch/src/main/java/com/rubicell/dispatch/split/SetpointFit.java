@@ -24,8 +24,7 @@ final class SetpointFit {
   enum Misfit {
     NONE,
     MINOR,
-    MATERIAL,
-    OUT_OF_SERVICE
+    MATERIAL
   }
 
   private final Schedule.Assignment assignment;
@@ -66,12 +65,12 @@ final class SetpointFit {
     byte[] columnIndexes = assignment.split().columnIndexes();
     int droppedPointCount = columnIndexes.length - assigned.watts().length;
     if (region.hasOffsetOutOfService(heldOffsets)) {
-      return Misfit.OUT_OF_SERVICE;
+      return Misfit.MATERIAL;
     }
     // Small setpoints are gathered at each point, so the peak may omit a battery that runs later.
     for (int point = droppedPointCount; point < columnIndexes.length; point++) {
       if (region.hasSetpointOutOfService(setpointsByColumn[columnIndexes[point]])) {
-        return Misfit.OUT_OF_SERVICE;
+        return Misfit.MATERIAL;
       }
     }
     updateCandidates(limited);

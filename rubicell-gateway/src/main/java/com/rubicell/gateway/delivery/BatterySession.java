@@ -186,6 +186,9 @@ public final class BatterySession {
     if (readingMillis == NO_TIME && instructionIndex != 0 && ResponseMonitor.isStandby(joules)) {
       monitor.recordEarlierFailure();
     }
+    if (readingMillis == NO_TIME && (instructionIndex != 0 || region.findCurrentBatch() != null)) {
+      monitor.recordArrival();
+    }
     readingMillis = statusMillis;
     meteredWatts = joules;
     if (instructionIndex != 0 && !state.isCommanded()) {

@@ -146,13 +146,15 @@ final class LeaseRenewer {
   }
 
   /**
-   * Returns the end of a lease under the current grant. Leases differ by up to a fifth, so that a
-   * cut-off fleet does not stop at once. None outlasts a journaled retirement, after which no other
-   * gateway could stop the battery.
+   * Returns the end of a lease under the current grant. None outlasts a journaled retirement, after
+   * which no other gateway could stop the battery.
    */
   long extendLease(BatterySession session) {
     session.state.leaseMillis = clock.getGrantMillis();
-    long staggerMillis = holdTimeoutMillis / 5 * ((session.offset * 0x9E3779B9) >>> 22) / 1024;
+    long staggerMillis =
+        holdTimeoutMillis
+            * DeliveryTiming.computeLeaseStagger(session.offset)
+            / DeliveryTiming.LEASE_SCALE;
     long driftMillis = Math.ceilDiv(holdTimeoutMillis, DeliveryTiming.DRIFT_DIVISOR);
     long endMillis =
         session.state.leaseMillis + holdTimeoutMillis - Math.max(staggerMillis, driftMillis);

@@ -2,6 +2,7 @@ package com.rubicell.gateway.delivery;
 
 import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
 
+import com.rubicell.dispatch.delivery.message.RecentBatteries;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 
 /** Sums the predictions of one region's {@link ResponseMonitor}s, for the leader's control loop. */
@@ -52,19 +53,23 @@ final class OutputTotals {
   }
 
   /** Adds a battery whose readings are missing, or may follow another gateway's setpoint. */
-  void addUnmeteredBattery(boolean isHeld) {
+  int addUnmeteredBattery(boolean isHeld) {
     heldCount += isHeld ? 1 : 0;
+    return isHeld ? RecentBatteries.HELD : 0;
   }
 
-  /** {@code isInstructed} says whether the battery's latest reading names an instruction. */
-  void addBattery(ResponseMonitor monitor, boolean isInstructed) {
+  /**
+   * Returns the battery's value in {@link RecentBatteries#releasedWatts}. {@code isInstructed} says
+   * whether its latest reading names an instruction.
+   */
+  int addBattery(ResponseMonitor monitor, boolean isInstructed) {
     uninstructedWatts += isInstructed ? 0 : monitor.outputWatts;
     if (monitor.isIgnoringCommands()) {
       // The split that follows the report of a failure does not hold the battery.
       heldCount += monitor.isHeld && !monitor.hasFailed() ? 1 : 0;
       releasedWatts += monitor.getSteadyWatts();
       failedCommandWatts += monitor.isHeld ? Math.abs((long) monitor.commandWatts) : 0;
-      return;
+      return monitor.getSteadyWatts();
     }
     boolean isKnown = monitor.hasHomePower;
     knownWatts += monitor.homeWatts;
@@ -82,6 +87,10 @@ final class OutputTotals {
     } else if (command != 0) {
       addGain(monitor);
     }
+    if (monitor.isHeld) {
+      return RecentBatteries.HELD;
+    }
+    return isKnown ? monitor.homeWatts : RecentBatteries.UNKNOWN_HOME;
   }
 
   private void addGain(ResponseMonitor monitor) {

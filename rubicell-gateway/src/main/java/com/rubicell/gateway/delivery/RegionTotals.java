@@ -75,19 +75,23 @@ final class RegionTotals {
       outputWatts = session.state.sent.computeWatts(journalTimeMillis);
     }
     deliveredWatts += outputWatts;
+    int releasedWatts;
+    if (hasReading && session.hasKnownCommand()) {
+      table.setFlags(session.row, MONITORED);
+      releasedWatts = outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
+    } else {
+      releasedWatts =
+          outputs.addUnmeteredBattery(
+              session.state.hasAppliedLastSent() || !session.hasKnownCommand());
+    }
     boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
     if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
       int readingWatts = hasReading ? session.meteredWatts : RecentBatteries.NO_READING;
       recentBatteries.add(
-          new RecentBatteries.Battery(session.offset, readingWatts, outputWatts, isOverdue));
+          new RecentBatteries.Battery(
+              session.offset, readingWatts, outputWatts, releasedWatts, isOverdue));
     } else {
       table.setFlags(session.row, STEADY);
-    }
-    if (hasReading && session.hasKnownCommand()) {
-      table.setFlags(session.row, MONITORED);
-      outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
-    } else {
-      outputs.addUnmeteredBattery(session.state.hasAppliedLastSent() || !session.hasKnownCommand());
     }
   }
 

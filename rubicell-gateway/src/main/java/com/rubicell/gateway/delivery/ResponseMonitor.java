@@ -94,6 +94,9 @@ final class ResponseMonitor extends FailureDetector {
   /** Whether the range was one command at the previous reading. */
   private boolean wasSettled = true;
 
+  /** Whether the range is only a guess at the commands that another gateway has sent. */
+  private boolean hasArrivalRange;
+
   private byte motion = Motion.FOLLOWING;
 
   /** The output that an unmoved battery had at {@link #stepSecond}, when its command left it. */
@@ -152,6 +155,11 @@ final class ResponseMonitor extends FailureDetector {
     }
   }
 
+  /** Notes that the battery may still be responding to a setpoint from another gateway. */
+  void recordArrival() {
+    hasArrivalRange |= lastSecond == 0;
+  }
+
   /** Records a live reading, and the command that is in force. */
   void recordReading(long second, int joules, int command, long nowMillis) {
     if (second == lastSecond) {
@@ -187,6 +195,10 @@ final class ResponseMonitor extends FailureDetector {
       if (isHeld) {
         minCommandWatts = Math.min(commandWatts, outputWatts);
         maxCommandWatts = Math.max(commandWatts, outputWatts);
+      }
+      if (hasArrivalRange && isSettled()) {
+        maxCommandWatts += MIN_WATTS;
+        startRange(second - (isHeld ? 0 : USUAL_RESPONSE_SECONDS / 2));
       }
     } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
       updateMotion(endsRun);
@@ -464,6 +476,7 @@ final class ResponseMonitor extends FailureDetector {
       return;
     }
     isStepIsolated = false;
+    hasArrivalRange = false;
     minCommandWatts = nextMinWatts;
     maxCommandWatts = nextMaxWatts;
     startRange(lastSecond);
@@ -496,7 +509,9 @@ final class ResponseMonitor extends FailureDetector {
    */
   private void updateGain() {
     boolean isExport = minCommandWatts >= MIN_WATTS;
-    if ((!isExport && maxCommandWatts > -MIN_WATTS) || (isSettled() && runLength == 0)) {
+    if ((!isExport && maxCommandWatts > -MIN_WATTS)
+        || (isSettled() && runLength == 0)
+        || hasArrivalRange) {
       return;
     }
     long leastCommandWatts = isExport ? minCommandWatts : -(long) maxCommandWatts;

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
@@ -26,7 +25,7 @@ class MergedRostersTest {
       int gateway = random.nextInt(rosters.length);
       int[] offsets = {random.nextInt(BATTERY_COUNT)};
       if (random.nextInt(5) == 0) {
-        Service service = Service.values()[random.nextInt(Service.values().length)];
+        Service service = new Service(random.nextInt(-1, Service.FAILED.level() + 1));
         merged.changeService(rosters[gateway], services[gateway], service);
         services[gateway] = service;
       } else {
@@ -65,14 +64,11 @@ class MergedRostersTest {
     byte[] states = new byte[BATTERY_COUNT];
     for (int gateway = 0; gateway < rosters.length; gateway++) {
       int[] offsets = rosters[gateway].offsets();
-      for (int row = 0; row < offsets.length && services[gateway] != Service.FAILED; row++) {
+      for (int row = 0; row < offsets.length; row++) {
         byte state = rosters[gateway].values()[row];
         states[offsets[row]] =
             RegionAvailability.selectBetter(
-                states[offsets[row]],
-                services[gateway] == Service.NORMAL
-                    ? state
-                    : RegionAvailability.markDeprioritized(state));
+                states[offsets[row]], services[gateway].limitState(offsets[row], state));
       }
     }
     return states;

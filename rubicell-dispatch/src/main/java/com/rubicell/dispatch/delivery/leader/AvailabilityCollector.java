@@ -1,12 +1,12 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,27 +17,23 @@ import java.util.function.Consumer;
  * matter when it moves between gateways.
  */
 final class AvailabilityCollector {
-  /** What becomes of a battery that no roster lists as online. */
-  private enum AbsenceRule {
-    /** A gateway's first roster is on its way. */
-    KEEP,
-    /** A gateway whose roster is unknown cannot send. */
-    DEPRIORITIZE,
-    /** The previous leader may have just deregistered the battery's gateway. */
-    OFFLINE_UNLESS_DEPRIORITIZED,
-    OFFLINE;
+  /**
+   * What becomes of a battery that no roster lists as online.
+   *
+   * @param unreported the best service of the gateways whose rosters are unknown
+   * @param former see {@link LastOutage}
+   */
+  private record AbsenceRule(Service unreported, Service former) {
+    byte computeState(int offset, byte journaledState) {
+      boolean isDeprioritized =
+          RegionAvailability.getLinkClass(journaledState)
+              == RegionAvailability.DEPRIORITIZED_LINK_CLASS;
+      return (isDeprioritized && unreported.equals(Service.FAILED) ? former : unreported)
+          .limitState(offset, journaledState);
+    }
 
-    byte computeState(byte journaledState) {
-      return switch (this) {
-        case KEEP -> journaledState;
-        case DEPRIORITIZE -> RegionAvailability.markDeprioritized(journaledState);
-        case OFFLINE_UNLESS_DEPRIORITIZED ->
-            RegionAvailability.getLinkClass(journaledState)
-                    == RegionAvailability.DEPRIORITIZED_LINK_CLASS
-                ? journaledState
-                : RegionAvailability.OFFLINE;
-        case OFFLINE -> RegionAvailability.OFFLINE;
-      };
+    boolean isAlwaysOffline() {
+      return unreported.equals(Service.FAILED) && former.equals(Service.FAILED);
     }
   }
 
@@ -75,12 +71,19 @@ final class AvailabilityCollector {
   }
 
   List<AvailabilityEntry> createEntries(
-      List<ReportedGateway> gateways, JournaledStates journaled, boolean isNewLeader) {
-    AbsenceRule rule = selectAbsenceRule(gateways, isNewLeader);
+      List<ReportedGateway> gateways, JournaledStates journaled, Service formerService) {
+    var rule =
+        new AbsenceRule(
+            gateways.stream()
+                .filter(gateway -> !gateway.hasReported)
+                .map(gateway -> gateway.service)
+                .min(Comparator.comparingInt(Service::level))
+                .orElse(Service.FAILED),
+            formerService);
     var changes = new StateChanges();
     for (int regionIndex = 0; regionIndex < journaled.getRegionCount(); regionIndex++) {
       if (!journaledRegions.get(regionIndex)) {
-        journaledRegions.set(regionIndex, rule == AbsenceRule.OFFLINE);
+        journaledRegions.set(regionIndex, rule.isAlwaysOffline());
         byte[] journaledStates = journaled.getAvailability(regionIndex);
         MergedRosters merged = mergedByRegion.get(regionIndex);
         if (merged == null || merged.getBestStates().length != journaledStates.length) {
@@ -100,22 +103,6 @@ final class AvailabilityCollector {
     } else {
       mergedByRegion.remove(regionIndex);
     }
-  }
-
-  private static AbsenceRule selectAbsenceRule(
-      List<ReportedGateway> gateways, boolean isNewLeader) {
-    List<Service> unreported =
-        gateways.stream()
-            .filter(gateway -> !gateway.hasReported)
-            .map(gateway -> gateway.service)
-            .toList();
-    if (unreported.contains(Service.NORMAL)) {
-      return AbsenceRule.KEEP;
-    }
-    if (unreported.contains(Service.DEPRIORITIZED)) {
-      return AbsenceRule.DEPRIORITIZE;
-    }
-    return isNewLeader ? AbsenceRule.OFFLINE_UNLESS_DEPRIORITIZED : AbsenceRule.OFFLINE;
   }
 
   private static MergedRosters mergeRosters(
@@ -142,7 +129,7 @@ final class AvailabilityCollector {
       offset += equalCount;
       byte state =
           states[offset] == RegionAvailability.OFFLINE
-              ? rule.computeState(journaledStates[offset])
+              ? rule.computeState(offset, journaledStates[offset])
               : states[offset];
       if (state != journaledStates[offset]) {
         changes.addChange(regionIndex, offset, state);

@@ -42,6 +42,7 @@ public final class DeliveryCoordinator {
   private final FeedState feedState = new FeedState();
   private final DeliveryLedger ledger;
   private final AcknowledgementBarrier barrier;
+  private final LastOutage lastOutage;
   private final BatteryLookupServer lookups;
   private @Nullable DeliveryLeader leader;
   private @Nullable AnnouncementSender announcementSender;
@@ -57,6 +58,7 @@ public final class DeliveryCoordinator {
     this.journal = journal;
     this.host = host;
     this.ledger = new DeliveryLedger(host);
+    lastOutage = new LastOutage(environment, settings);
     this.barrier = new AcknowledgementBarrier(environment, settings, feedState);
     this.lookups = new BatteryLookupServer(environment, journal, host, feedState);
     Set<NodeRole> sources = Set.of(NodeRole.GATEWAY);
@@ -123,6 +125,7 @@ public final class DeliveryCoordinator {
       barrier.registerGateway(key);
     } else {
       barrier.deregisterGateway(key);
+      lastOutage.recordDeregistration();
     }
     if (leader != null) {
       leader.handleRegistrationApplied(key, registration.registered());
@@ -134,7 +137,9 @@ public final class DeliveryCoordinator {
   }
 
   public void onLeadershipGained() {
-    leader = new DeliveryLeader(environment, settings, journal, host, feedState, ledger, barrier);
+    leader =
+        new DeliveryLeader(
+            environment, settings, journal, host, feedState, ledger, barrier, lastOutage);
     for (GatewayKey key : barrier.getRegisteredGateways()) {
       leader.handleRegistrationApplied(key, true);
     }
@@ -232,11 +237,6 @@ public final class DeliveryCoordinator {
   /** Returns whether no gateway has been able to send for {@link DeliveryTiming#STALL_MILLIS}. */
   public boolean isStalled() {
     return leader != null && leader.isStalled();
-  }
-
-  /** See {@link ReconnectionWindow#coversEntry}. */
-  public boolean isAwaitingReconnection(long startIndex, long setpointIndex) {
-    return leader != null && leader.isAwaitingReconnection(startIndex, setpointIndex);
   }
 
   public DeliverySnapshot captureSnapshot() {

@@ -20,18 +20,6 @@ final class GatewayFeed {
     DEREGISTERED
   }
 
-  /** What the gateway's roster counts for. */
-  enum Service {
-    NORMAL,
-    /**
-     * It has no grants, much later ones than another gateway, or far more late answers than most.
-     * Splits prefer other batteries.
-     */
-    DEPRIORITIZED,
-    /** It has been unable to send for so long that its batteries are no capacity. */
-    FAILED
-  }
-
   private static final int[] NO_REGIONS = {};
 
   /** A gateway reports ten times a second. */
@@ -56,14 +44,14 @@ final class GatewayFeed {
   private final OutageDetector usableGrants;
   private final OutageDetector promptGrants;
   private final int windowMillis;
+  private final ClusterSettings settings;
   private final FeedState state;
   private final DeliveryHost host;
   private final Environment environment;
   private List<RegionRoster> rosters = List.of();
   private long summaryAgeMillis;
   private int grantAgeMillis = Integer.MAX_VALUE;
-  private boolean hasFailed;
-  private int batteryCount;
+  private Service outageService = Service.DEPRIORITIZED;
   private long setpointNanos;
   private long sentIndex;
   private long grantedIndex;
@@ -82,6 +70,7 @@ final class GatewayFeed {
     usableGrants = new OutageDetector(settings, DeliveryTiming.DEPRIORITIZATION_MILLIS);
     promptGrants = new OutageDetector(settings, DeliveryTiming.DEPRIORITIZATION_MILLIS);
     windowMillis = settings.deliveryWindowMillis();
+    this.settings = settings;
     this.key = key;
     this.state = state;
     this.host = host;
@@ -108,36 +97,41 @@ final class GatewayFeed {
    * Returns the grant age in the latest request, or the largest int unless the service is normal.
    */
   int getGrantAgeMillis() {
-    return getService() == Service.NORMAL ? grantAgeMillis : Integer.MAX_VALUE;
+    return getService().equals(Service.NORMAL) ? grantAgeMillis : Integer.MAX_VALUE;
   }
 
-  /**
-   * Returns whether the tick has changed {@link #getService} or {@link #hasRecentSummaries}.
-   *
-   * @param deprioritizationMillis the length of an outage from which the service has failed
-   */
-  boolean recordTick(
-      int elapsedMillis, int deprioritizationMillis, StragglerPolicy stragglerPolicy) {
+  /** Returns whether the tick has changed {@link #getService} or {@link #hasRecentSummaries}. */
+  boolean recordTick(int elapsedMillis, StragglerPolicy stragglerPolicy) {
     Service previous = getService();
     boolean hadRecentSummaries = hasRecentSummaries();
     silentMillis += elapsedMillis;
     summaryAgeMillis += elapsedMillis;
     usableGrants.advanceTime(elapsedMillis);
     promptGrants.advanceTime(elapsedMillis);
-    hasFailed =
-        usableGrants.hasFailed()
-            && (hasFailed
-                || (usableGrants.isTimedOut()
-                    && usableGrants.getOutageMillis() >= deprioritizationMillis));
+    if (!usableGrants.hasOutage()) {
+      outageService = Service.DEPRIORITIZED;
+    } else if (usableGrants.isTimedOut()) {
+      // A gateway that works for moments renews its leases, so their ends are no limit.
+      boolean hasFailed =
+          outageService.equals(Service.FAILED) || (usableGrants.hasFailed() && isIntermittent());
+      outageService =
+          hasFailed
+              ? Service.FAILED
+              : Service.ofOutage(usableGrants.getOutageMillis(), settings.holdTimeoutSeconds());
+    }
     isStraggler = stragglerPolicy.isStraggler(lateAnswerPercent, isStraggler);
-    return getService() != previous || hasRecentSummaries() != hadRecentSummaries;
+    return !getService().equals(previous) || hasRecentSummaries() != hadRecentSummaries;
+  }
+
+  /** Returns whether the gateway is silent again, after it has requested grants in its outage. */
+  private boolean isIntermittent() {
+    int timeoutMillis = OutageDetector.getTimeoutMillis(settings);
+    return silentMillis > timeoutMillis
+        && usableGrants.getOutageMillis() > silentMillis + timeoutMillis;
   }
 
   Service getService() {
-    if (hasFailed) {
-      return Service.FAILED;
-    }
-    return promptGrants.hasOutage() || isStraggler ? Service.DEPRIORITIZED : Service.NORMAL;
+    return promptGrants.hasOutage() || isStraggler ? outageService : Service.NORMAL;
   }
 
   /** Returns whether {@code report} is the next one. It then needs {@link #finishReport}. */
@@ -151,13 +145,10 @@ final class GatewayFeed {
     return true;
   }
 
-  /** Takes the rosters after the accepted report, and returns how many batteries they gained. */
-  int finishReport(ReportAggregator.GatewayRosters result) {
-    int growth = reportSequence > 1 ? result.batteryCount() - batteryCount : 0;
+  /** Takes the rosters after the accepted report. */
+  void finishReport(ReportAggregator.GatewayRosters result) {
     isReportOnWorker = false;
     rosters = result.rosters();
-    batteryCount = result.batteryCount();
-    return growth;
   }
 
   /**
@@ -178,10 +169,6 @@ final class GatewayFeed {
     if (report.requestedRegionIndexes().length > 0) {
       sendUpdate(report.requestedRegionIndexes(), Optional.empty());
     }
-  }
-
-  int getBatteryCount() {
-    return batteryCount;
   }
 
   boolean hasRecentSummaries() {

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.RegionAvailability;
 
@@ -40,31 +39,27 @@ final class MergedRosters {
     byte[] states = roster.values();
     for (int row = 0; row < offsets.length; row++) {
       replaceState(
-          offsets[row], limitState(states[row], oldService), limitState(states[row], newService));
+          offsets[row],
+          oldService.limitState(offsets[row], states[row]),
+          newService.limitState(offsets[row], states[row]));
     }
   }
 
   void applyDelta(OffsetValues.Delta delta, OffsetValues oldRoster, Service service) {
     for (int offset : delta.removedOffsets()) {
       replaceState(
-          offset, limitState(oldRoster.getValue(offset), service), RegionAvailability.OFFLINE);
+          offset,
+          service.limitState(offset, oldRoster.getValue(offset)),
+          RegionAvailability.OFFLINE);
     }
     OffsetValues changes = delta.addedOrChanged();
     for (int row = 0; row < changes.offsets().length; row++) {
       int offset = changes.offsets()[row];
       replaceState(
           offset,
-          limitState(oldRoster.getValue(offset), service),
-          limitState(changes.values()[row], service));
+          service.limitState(offset, oldRoster.getValue(offset)),
+          service.limitState(offset, changes.values()[row]));
     }
-  }
-
-  private static byte limitState(byte state, Service service) {
-    return switch (service) {
-      case NORMAL -> state;
-      case DEPRIORITIZED -> RegionAvailability.markDeprioritized(state);
-      case FAILED -> RegionAvailability.OFFLINE;
-    };
   }
 
   private void replaceState(int offset, byte oldState, byte newState) {

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -18,7 +17,7 @@ import java.util.TreeMap;
  */
 final class ReportAggregator {
   /** A gateway's batteries after a report. {@code rosters} is never modified. */
-  record GatewayRosters(List<RegionRoster> rosters, int batteryCount, boolean hasLostBatteries) {}
+  record GatewayRosters(List<RegionRoster> rosters, boolean hasLostBatteries) {}
 
   private final Map<GatewayKey, ReportedGateway> gatewayByKey = new TreeMap<>();
   private final List<ReportedGateway> gateways = new ArrayList<>();
@@ -41,7 +40,7 @@ final class ReportAggregator {
 
   void setStatus(GatewayKey key, Service service, boolean hasRecentSummaries) {
     ReportedGateway gateway = getGateway(key);
-    if (service != gateway.service) {
+    if (!service.equals(gateway.service)) {
       availability.setService(gateway, service);
     }
     telemetry.setRecentSummaries(gateway, hasRecentSummaries);
@@ -82,8 +81,7 @@ final class ReportAggregator {
       telemetry.recordMissedIndex(progress.regionIndex(), progress.missedIndex());
       gateway.applyProgress(progress);
     }
-    return new GatewayRosters(
-        gateway.getRosters(), gateway.getBatteryCount(), gateway.hasShrunkRosters());
+    return new GatewayRosters(gateway.getRosters(), gateway.hasShrunkRosters());
   }
 
   void recordRostersInUse(GatewayKey key, long appliedIndex) {
@@ -122,9 +120,9 @@ final class ReportAggregator {
 
   /** Returns the changes to {@code journaled}, which must include those of the previous call. */
   List<DispatchEntry> createStateEntries(
-      JournaledStates journaled, boolean isNewLeader, long journalTimeMillis) {
+      JournaledStates journaled, Service formerService, long journalTimeMillis) {
     List<DispatchEntry> entries =
-        new ArrayList<>(availability.createEntries(gateways, journaled, isNewLeader));
+        new ArrayList<>(availability.createEntries(gateways, journaled, formerService));
     if (journaled.hasPowerLimits()) {
       entries.addAll(limits.createEntries(gateways, journaled, journalTimeMillis));
     }

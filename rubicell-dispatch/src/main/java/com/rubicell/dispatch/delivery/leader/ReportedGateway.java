@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.leader.GatewayFeed.Service;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionProgress;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
@@ -44,7 +43,6 @@ final class ReportedGateway {
   private final IntArrayList shrunkRegionIndexes = new IntArrayList();
 
   private List<RegionRoster> rosters = List.of();
-  private int batteryCount;
 
   ReportedGateway(GatewayKey key, long feedId) {
     this.key = key;
@@ -63,10 +61,6 @@ final class ReportedGateway {
     return rosters;
   }
 
-  int getBatteryCount() {
-    return batteryCount;
-  }
-
   @SuppressWarnings("ReferenceEquality") // See OffsetValues.applyDelta.
   void applyRosters(List<OffsetValues.Delta> deltas) {
     List<RegionRoster> newRosters = rosters;
@@ -76,7 +70,6 @@ final class ReportedGateway {
       region.states = region.states.applyDelta(delta);
       int[] offsets = region.states.offsets();
       if (offsets != previousOffsets) {
-        batteryCount += offsets.length - previousOffsets.length;
         newRosters = newRosters == rosters ? new ArrayList<>(rosters) : newRosters;
         while (newRosters.size() <= delta.regionIndex()) {
           newRosters.add(RegionRoster.EMPTY);

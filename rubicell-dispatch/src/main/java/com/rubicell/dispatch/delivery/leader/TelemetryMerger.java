@@ -153,6 +153,9 @@ final class TelemetryMerger {
     long meteredWatts = sums.meteredWatts;
     int batteryCount = sums.readings.batteryCount();
     long duplicateWatts = 0;
+    long releasedWatts = 0;
+    int heldCount = 0;
+    int unknownCount = 0;
     var countedOffsets = new BitSet();
     for (boolean isOverdue : new boolean[] {false, true}) {
       for (RecentBatteries recent : sums.recentByGateway.values()) {
@@ -162,6 +165,11 @@ final class TelemetryMerger {
           if (countedOffsets.get(offset)
               || (offset < sums.steadyCounts.length && sums.steadyCounts[offset] > 0)) {
             duplicateWatts += recent.deliveredWatts()[row];
+            switch (recent.releasedWatts()[row]) {
+              case RecentBatteries.HELD -> heldCount++;
+              case RecentBatteries.UNKNOWN_HOME -> unknownCount++;
+              default -> releasedWatts += recent.releasedWatts()[row];
+            }
             if (recent.meteredWatts()[row] != RecentBatteries.NO_READING) {
               meteredWatts -= recent.meteredWatts()[row];
               batteryCount--;
@@ -172,7 +180,11 @@ final class TelemetryMerger {
       }
     }
     // The trim uses only ratios of the output's other sums.
-    RegionOutput output = sums.output.add(RegionOutput.ofDelivered(duplicateWatts), -1);
+    RegionOutput output =
+        sums.output.subtract(
+            RegionOutput.ofDelivered(
+                duplicateWatts,
+                new RegionOutput.Homes(releasedWatts, heldCount, unknownCount, 0, 0)));
     return new RegionTotals(
         new RegionTelemetry(regionIndex, meteredWatts, batteryCount, output),
         new ChargeOverrun(sums.belowWattHours, sums.aboveWattHours),

@@ -8,10 +8,10 @@ public final class DeliveryTiming {
   /** The rates of any two monotonic clocks differ by at most one part in this many. */
   public static final int DRIFT_DIVISOR = 512;
 
-  /**
-   * A battery that its gateway cannot send to counts as capacity for this long. It keeps its lease,
-   * and most move to another gateway sooner, so a failure causes no refusal or re-split.
-   */
+  /** The hold timeout, in the unit of {@link #computeLeaseStagger}. */
+  public static final int LEASE_SCALE = 5 * 1024;
+
+  /** A battery whose grants or answers are late counts as capacity for this long. */
   public static final int DEPRIORITIZATION_MILLIS = 6000;
 
   /**
@@ -21,6 +21,14 @@ public final class DeliveryTiming {
   public static final int STALL_MILLIS = 2000;
 
   private DeliveryTiming() {}
+
+  /**
+   * Returns by how much a battery's leases are shorter than {@link #LEASE_SCALE}. They differ by up
+   * to a fifth, so that a cut-off fleet does not stop at once.
+   */
+  public static int computeLeaseStagger(int offset) {
+    return (offset * 0x9E3779B9) >>> 22;
+  }
 
   /** Returns the age beyond which the rest of a grant is too short for any link in the field. */
   public static int getMaxGrantAgeMillis(int windowMillis) {

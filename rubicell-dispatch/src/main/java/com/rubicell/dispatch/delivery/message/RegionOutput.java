@@ -39,7 +39,7 @@ public record RegionOutput(
 
   public static final int MAX_GAIN = GAIN_SCALE * 2;
 
-  public static final RegionOutput ZERO = ofDelivered(0);
+  public static final RegionOutput ZERO = ofDelivered(0, Homes.ZERO);
 
   /**
    * A battery's home power is its output when it was last released.
@@ -52,7 +52,7 @@ public record RegionOutput(
    */
   public record Homes(
       long releasedWatts, int heldCount, int unknownCount, long knownWatts, int knownCount) {
-    static final Homes ZERO = new Homes(0, 0, 0, 0, 0);
+    public static final Homes ZERO = new Homes(0, 0, 0, 0, 0);
 
     Homes add(Homes other, int sign) {
       return new Homes(
@@ -101,10 +101,10 @@ public record RegionOutput(
     }
   }
 
-  /** Returns sums that are all 0, except {@code deliveredWatts}. */
-  public static RegionOutput ofDelivered(long deliveredWatts) {
+  /** Returns sums that are all 0, except {@code deliveredWatts} and {@code homes}. */
+  public static RegionOutput ofDelivered(long deliveredWatts, Homes homes) {
     Deviation none = Deviation.ZERO;
-    return new RegionOutput(deliveredWatts, 0, 0, 0, Homes.ZERO, Gain.ZERO, none, none, none, 0);
+    return new RegionOutput(deliveredWatts, 0, 0, 0, homes, Gain.ZERO, none, none, none, 0);
   }
 
   /** Returns the fixed batteries, with the late ones if enough others are on time. */

@@ -8,7 +8,7 @@ from itertools import accumulate, pairwise
 
 from .api_clients import parse_time
 from .journal import CEASE_PROFILE, Journal, JournalInstruction, Refusal, interpolate_power
-from .records import Attempt, History, Json, Submission
+from .records import PERIOD_S, Attempt, History, Json, Submission
 from .report import Report
 from .spans import Span, SpanModel, SplitTimeline, compute_spans, cut_span
 
@@ -58,12 +58,25 @@ def get_power_signs(journal: Journal, span: Span) -> set[int]:
     return {1 if power_w > 0 else -1 for power_w in powers_w if power_w}
 
 
+def get_baseline_signs(journal: Journal, region_id: str, booking: JournalInstruction) -> set[int]:
+    """Returns the signs of the baselines that were imported before booking for region_id and a period of its span."""
+    periods = range(booking.start_ms // (1000 * PERIOD_S), (booking.get_end_ms() - 1) // (1000 * PERIOD_S) + 1)
+    return {
+        1 if power_w > 0 else -1
+        for entry in journal.market_entries
+        if entry.entry_type == 32 and entry.period in periods and entry.index < booking.index
+        for name, _, _, *powers_w in entry.values
+        for power_w in powers_w
+        if name == region_id and power_w
+    }
+
+
 def can_increase_deficit(
     journal: Journal, model: SpanModel, submission: Submission, refusal: Refusal, region_ids: list[str]
 ) -> bool:
     """IN17: returns whether submission displaces power opposite to that of the later booking in refusal.detail.
 
-    A level of 0 W displaces the homes' own use, whose sign this check does not know.
+    A level of 0 W also displaces an imported baseline. A measured one provides no energy or room (docs/bookings.md).
     """
     start_ms = submission.start_at_ms
     if start_ms is None or start_ms <= refusal.time_ms or refusal.available_w != 0:
@@ -72,7 +85,8 @@ def can_increase_deficit(
     booking = JournalInstruction(*identity, region_ids, [], start_ms=start_ms, profile=submission.profile)
     named_indexes = {entry.index for entry in journal.instructions if f"'{entry.instruction_id}'" in refusal.detail}
     for region_id in region_ids:
-        displaced_signs = set() if any(power_w for _, power_w in submission.profile) else {-1, 1}
+        has_power = any(power_w for _, power_w in submission.profile)
+        displaced_signs = set() if has_power else get_baseline_signs(journal, region_id, booking)
         for span in model.get_region_spans(region_id, refusal.index):
             remainder, displaced = cut_span(span, booking)
             displaced_signs |= get_power_signs(journal, displaced)

@@ -9,9 +9,9 @@ from itertools import accumulate, pairwise, product, zip_longest
 from .availability import compute_connected_ratings, find_spans
 from .fleet import UNREQUESTED_CONTINUATION
 from .journal import Delivery, Journal, Placement, Split, interpolate_power
-from .records import DELIVERY_WINDOW_S, HOLD_TIMEOUT_S, MAX_CLOCK_DRIFT, PERIOD_S, History, Setpoint
+from .records import DELIVERY_WINDOW_S, HOLD_TIMEOUT_S, MAX_CLOCK_DRIFT, PERIOD_S, Fault, History, Setpoint
 from .report import Report
-from .spans import SplitTimeline, compute_spans
+from .spans import Span, SplitTimeline, compute_spans
 
 # A connected battery must follow a split that is this old: a resend after about 3 s, and 3 s more for a delay spike.
 CONVERGENCE_S = 6
@@ -142,6 +142,11 @@ def iterate_bits(bits: int) -> Iterator[int]:
     return (offset for offset in range(bits.bit_length()) if bits >> offset & 1)
 
 
+def is_release(journal: Journal, setpoint: Setpoint) -> bool:
+    source = find_source(journal, setpoint)
+    return source is not None and not source[1].is_held(source[0].offset)
+
+
 def check_idle_and_continued(history: History, journal: Journal, report: Report) -> None:
     """DL16: `idle` and `continued` agree with the battery's history, and a continued battery is not denied."""
     require, followed, timeline = report.require_condition, group_followed(history), SplitTimeline(journal)
@@ -171,11 +176,14 @@ def check_idle_and_continued(history: History, journal: Journal, report: Report)
                 is_constant = all(power_w for _, power_w in running.profile)
                 seen_s = min(running.followed_until, end_ms / 1000) - running.received_at
                 # The release of an earlier entry may still have been on its way when this entry was replaced.
-                is_released = any(
-                    running.setpoint_index < item.setpoint_index < index
-                    and item.received_at < record.time_ms / 1000
-                    and not any(power_w for _, power_w in item.profile)
-                    for item in followed[battery_id]
+                successor = next(
+                    (item for item in followed[battery_id] if item.received_at > running.received_at), None
+                )
+                is_released = (
+                    successor
+                    and running.setpoint_index < successor.setpoint_index < index
+                    and successor.received_at < record.time_ms / 1000
+                    and is_release(journal, successor)
                 )
                 is_wrong = is_constant and running.followed_until >= end_ms / 1000 and seen_s > 3 and not is_released
                 require(not is_wrong, "P1_WRONG_IDLE", battery_id, record, running, f"{split.time_ms=} {end_ms=}")
@@ -237,6 +245,32 @@ def check_delivery_states(history: History, journal: Journal, report: Report) ->
             report.require_condition(is_counted, "DL16_WRONG_DELIVERY_COUNTS", body, expected)
 
 
+def is_behind_starved_gateway(history: History, journal: Journal, span: Span, fault: Fault) -> bool:
+    """Returns whether fault starved a gateway, and no battery with power in span stayed attached to another one.
+
+    The promise of liveness leaves 30 s to replace that gateway's batteries, which is longer than the fault.
+    """
+    if fault.name != "gateway_starved":
+        return False
+    starved_index = int(fault.actions[0][1].rpartition("-")[2])
+    powered_ids = {
+        battery_id
+        for (_, region_id), split in journal.splits.items()
+        if (split.instruction_index, region_id) == (span.instruction_index, span.region_id)
+        and split.kind != "provisional"
+        and split.time_ms < span.end_ms - 1000
+        for offset, battery_id in enumerate(journal.region_batteries[region_id])
+        if any(power_w for _, power_w in split.get_battery_profile(offset))
+    }
+    return not any(
+        item.battery_id in powered_ids
+        and item.gateway_index != starved_index
+        and item.started_at + CONVERGENCE_S < span.start_ms / 1000
+        and span.end_ms / 1000 < item.ended_at
+        for item in history.attachments
+    )
+
+
 def check_unsent(history: History, journal: Journal, report: Report) -> None:
     """P1_UNSENT of docs/promises.md over the span that settlement uses, and the events of IN22.
 
@@ -282,7 +316,9 @@ def check_unsent(history: History, journal: Journal, report: Report) -> None:
                 if item.started_at < span.end_ms / 1000 and span.start_ms / 1000 < (item.ready_at or math.inf)
             ]
             is_reported = span.instruction_index in reported_indexes
-            is_exempt = is_reported and any(item.may_stop_delivery() for item in faults)
+            is_exempt = is_reported and any(
+                item.may_stop_delivery() or is_behind_starved_gateway(history, journal, span, item) for item in faults
+            )
             evidence = f"{span_ms=} {is_reported=} faults={[item.name for item in faults]}"
             require(key in powered_keys or is_exempt, "P1_UNSENT", entries[key[0]].instruction_id, span, evidence)
     deadline_ms = 1000 * (history.submissions[-1].sent_at - HOLD_TIMEOUT_S)

@@ -17,7 +17,7 @@ from . import (
 from .api_clients import TWO_NODE
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import Delivery, Journal, Split
-from .records import AdminCommand, Attempt, DiskSample, History, Json, PowerLimit, QuorumLoss, Submission
+from .records import AdminCommand, Attempt, DiskSample, Fault, History, Json, PowerLimit, QuorumLoss, Submission
 from .report import Report
 
 Check = Callable[[History, Journal, Report], None]
@@ -217,6 +217,9 @@ def generate_delivery_mutations(history: History, journal: Journal) -> Iterator[
         yield code, delivery_checks.check_idle_and_continued, replace(journal, deliveries=deliveries)
     for code, name in (("DL16_WRONG_DELIVERY_COUNTS", "applied"), ("P1_DEFERRED_NO_DELIVERY_STATE", "pending")):
         yield code, delivery_checks.check_delivery_states, alter_answers(history, {"delivery": {name: 999}})
+    starvation = Fault("gateway_starved", 0, actions=[(0, "SIGSTOP gateway-0")])
+    events = [{"event": "unsent", "instructions": [{"instruction_index": item.index} for item in journal.instructions]}]
+    yield "P1_UNSENT", delivery_checks.check_unsent, replace(history, setpoints=[], faults=[starvation], events=events)
     yield "IN22_UNSENT_NOT_REPORTED", delivery_checks.check_unsent, replace(history, setpoints=[])
     stops = [replace(item, result="continued", profile=((0, 0), (1, 0))) for item in history.setpoints]
     yield "IN22_ONLY_STOPS_NOT_REPORTED", delivery_checks.check_unsent, replace(history, setpoints=stops)

@@ -191,10 +191,9 @@ class Fault:
     actions: list[tuple[float, str]] = field(default_factory=list)
 
     def may_stop_delivery(self) -> bool:
-        """Returns whether the scenario can leave no dispatch majority, or a region no gateway with a usable grant."""
+        """Returns whether the scenario can leave no dispatch majority, or no gateway with a grant."""
         has_no_majority = self.name.startswith("dispatch_") and "majority" in self.name
-        names = ["random_overlap", "kill_during_recovery", "dispatch_replicas_all_cut", "dispatch_two_leaders_kill"]
-        names += ["gateway_starved"]
+        names = ("random_overlap", "kill_during_recovery", "dispatch_replicas_all_cut", "dispatch_two_leaders_kill")
         return has_no_majority or self.name.startswith("all_") or self.name in names
 
 

@@ -51,8 +51,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--no-partitions", action="store_true", help="omit the faults that need nftables")
     parser.add_argument(
-        "--no-fleet-changes", action="store_true", help="omit fleet changes, restrictions and corrections"
+        "--no-fleet-changes", action="store_true", help="omit fleet changes, restrictions, corrections and rebalances"
     )
+    parser.add_argument("--add-shard", action="store_true", help="start with one metering shard, and add the second")
     parser.add_argument("--gb-balancing", action="store_true", help="settle under gb-balancing, with market imports")
     parser.add_argument("--no-self-test", action="store_true", help="omit the checks of mutated histories")
     parser.add_argument("--recheck", action="store_true", help="check the history in --output-directory again")
@@ -84,6 +85,7 @@ def main() -> int:
             has_small_retention=arguments.small_retention,
             has_partitions=not arguments.no_partitions,
             has_fleet_changes=not arguments.no_fleet_changes,
+            has_spare_shard=arguments.add_shard,
             is_gb_balancing=arguments.gb_balancing,
         )
         history = record_history(options, output_directory)

@@ -6,7 +6,16 @@ import struct
 from collections import Counter, defaultdict
 from hashlib import sha256
 
-from . import booking_checks, delivery_checks, meter_corrections, payout, restrictions, statement_checks, telemetry
+from . import (
+    booking_checks,
+    delivery_checks,
+    meter_corrections,
+    payout,
+    resizing,
+    restrictions,
+    statement_checks,
+    telemetry,
+)
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import (
     CEASE_PROFILE,
@@ -170,7 +179,7 @@ def check_quorums(history: History, journal: Journal, report: Report) -> None:
     for loss in history.quorum_losses:
         if loss.journal_id:
             for reading in history.readings:
-                is_affected = journal.registry[reading.battery_id].journal_id == loss.journal_id
+                is_affected = set(journal.list_shard_journals(reading.battery_id, reading.second)) == {loss.journal_id}
                 if is_affected and loss.started_at < (reading.first_sent_at or 0) < loss.ended_at:
                     require((reading.acknowledged_at or math.inf) > loss.ended_at, "P3_MINORITY_ACK", reading, loss)
                     report.counts["minority_readings"] += 1
@@ -221,7 +230,7 @@ def check_readings(history: History, journal: Journal, report: Report) -> None:
             require(reasons.get(reading.refusal_reason), "MT5_WRONG_REASON", reading, registration.ratings)
         key = (reading.battery_id, reading.second)
         copies = [item for item in journaled[key] if item.is_early == reading.is_early]
-        require(len(copies) <= 1, "P3_JOURNALED_TWICE", reading, copies)
+        require(len(copies) == len({item.journal_id for item in copies}), "P3_JOURNALED_TWICE", reading, copies)
         if reading.is_early and not reading.is_displaced:
             copies = journaled[key]  # A delayed or resent early reading arrives on time, and has the same value.
         unexplained_readings.difference_update(copies)
@@ -240,7 +249,7 @@ def check_readings(history: History, journal: Journal, report: Report) -> None:
             if (reading.acknowledged_at or math.inf) < cut_request_at and (period, 0) in journal.statements:
                 closing_seal = int(journal.statements[period, 0].document["seal"]["number"])
                 is_late = copies[0].seal_number > closing_seal
-                is_reported = (closing_seal, registration.journal_id) in incomplete_seals
+                is_reported = (closing_seal, copies[0].journal_id) in incomplete_seals
                 require(not is_late or is_reported, "MT8_NOT_IN_REVISION_0", reading, copies, closing_seal)
                 report.counts["on_time_readings_not_in_revision_0"] += is_late
             report.counts["early_readings"] += reading.second > (reading.first_sent_at or math.inf)
@@ -352,6 +361,8 @@ CHECKS = [
     telemetry.check_declarations,
     check_quorums,
     check_readings,
+    resizing.check_shards,
+    resizing.check_voters,
     check_rulesets,
     check_revisions,
     statement_checks.check_statements,

@@ -53,7 +53,8 @@ def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedP
 
 
 class Cluster:
-    def __init__(self, directory: Path, base_port: int, has_partitions: bool) -> None:
+    def __init__(self, directory: Path, base_port: int, has_partitions: bool, has_spare_shard: bool) -> None:
+        self.has_spare_shard = has_spare_shard
         self.has_partitions = has_partitions
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.directory = directory
@@ -64,10 +65,15 @@ class Cluster:
         return run_command(RUBICELL, *arguments, "--cluster", self.directory, check=check)
 
     def create_cluster(self, has_small_retention: bool) -> None:
-        self.run_rubicell("cluster", "init", "--period-s", PERIOD_S, "--base-port", self.base_port)
-        if has_small_retention:
-            with (self.directory / "cluster.toml").open("a") as file:
-                file.write(SMALL_RETENTION_TOML)
+        """With has_spare_shard, the replicas of shard 1 are configured, but `cluster add-shard` has not run."""
+        options = ("--period-s", PERIOD_S, "--base-port", self.base_port, "--shards", 1 if self.has_spare_shard else 2)
+        self.run_rubicell("cluster", "init", *options)
+        path = self.directory / "cluster.toml"
+        text = path.read_text() + SMALL_RETENTION_TOML * has_small_retention
+        if self.has_spare_shard:
+            text = text.replace("'gateway-0'", ", ".join(map(repr, [*JOURNAL_NODES[2], "gateway-0"])))
+        if text != path.read_text():
+            path.write_text(text)
             self.run_rubicell("cluster", "update")
 
     def import_fleet(self, enrolments: list[Enrolment]) -> None:

@@ -14,7 +14,8 @@ from pathlib import Path
 from .api_clients import BookingOperator, GridOperator
 from .cluster import ALL_NODES, API_NODES, GATEWAY_NODES, JOURNAL_NODES, REPLICA_NODES, SETTLER_NODES, Cluster
 from .journal import read_replica_hashes
-from .records import CLOSE_GRACE_S, PERIOD_S, DiskSample, Fault, History, QuorumLoss, get_time
+from .records import CLOSE_GRACE_S, PERIOD_S, DiskSample, Fault, History, QuorumLoss, VoterChange, get_time
+from .resizing import run_until_success
 
 READY_TIMEOUT_S = 150
 RANDOM_OVERLAP_S = 25
@@ -88,6 +89,8 @@ class FaultInjector:
             "leaders_terminate": self.terminate_leaders,
             "gateway_terminate": lambda: self.terminate_nodes([self.generator.choice(GATEWAY_NODES)]),
             "api_terminate": lambda: self.terminate_nodes([self.generator.choice(API_NODES)]),
+            "dispatch_voters_change_with_majority_pause": partial(self.change_voters, 0, 2),
+            "metering_voters_change": lambda: self.change_voters(self.choose_metering_journal(), 1),
             "follower_lags_behind_snapshot": self.lag_followers,
         }
         if cluster.has_partitions:
@@ -282,12 +285,15 @@ class FaultInjector:
     async def pause_majority(self, journal_id: int, duration_s: float) -> None:
         """Leaves the leader running in the minority."""
         replicas = await self.shuffle_replicas(journal_id)
-        majority = replicas[: len(replicas) // 2 + 1]
-        self.send_signal(majority, signal.SIGSTOP)
+        await self.pause_quorum(journal_id, replicas[: len(replicas) // 2 + 1], duration_s)
+
+    async def pause_quorum(self, journal_id: int, nodes: list[str], duration_s: float) -> None:
+        """Pauses nodes, without which journal_id has no majority of its voters."""
+        self.send_signal(nodes, signal.SIGSTOP)
         started_at = get_time() + SIGNAL_DELAY_S
         await asyncio.sleep(duration_s)
         self.history.quorum_losses.append(QuorumLoss(journal_id, started_at, get_time()))
-        self.send_signal(majority, signal.SIGCONT)
+        self.send_signal(nodes, signal.SIGCONT)
 
     async def restart_in_bare_majority(self, journal_id: int) -> None:
         """Keeps a minority down for 15 s after another replica restarts with an intact disk."""
@@ -355,6 +361,38 @@ class FaultInjector:
         await self.pause_nodes(followers, PERIOD_S + CLOSE_GRACE_S + 5)
         await self.wait_until_ready()
         await self.terminate_leaders()
+
+    async def run_voter_command(self, journal_id: int, nodes: list[str], is_voter: bool) -> None:
+        """Adds or removes nodes, whose journal has no other non-voter, and records what the voters then report."""
+        verb = "add-voter" if is_voter else "remove-voter"
+        self.actions.append((get_time(), f"{verb} {' '.join(nodes)}"))
+        if not await run_until_success(self.cluster, self.history, "cluster", verb, *nodes, "--reason", "check"):
+            raise TimeoutError(f"{verb} failed for {nodes}")
+        await self.wait_until_ready()
+        await asyncio.sleep(1)
+        voters = [node for node in JOURNAL_NODES[journal_id] if is_voter or node not in nodes]
+        reported = {node: item["voters"] for node, item in (await self.cluster.get_statuses(voters)).items() if item}
+        self.history.voter_changes.append(VoterChange(nodes, is_voter, voters, reported))
+
+    async def change_voters(self, journal_id: int, count: int) -> None:
+        """Removes count voters and adds them again, while the leader is disturbed.
+
+        After each step, a pause leaves as many former voters as it can without a majority of the present ones.
+        """
+
+        async def disturb_leader(delay_s: float, disk_state: str) -> None:
+            await asyncio.sleep(delay_s)
+            await (self.restart_leader(journal_id, disk_state) if disk_state else self.pause_leader(journal_id, 1))
+
+        replicas = self.generator.sample(JOURNAL_NODES[journal_id], len(JOURNAL_NODES[journal_id]))
+        changed, kept = replicas[:count], replicas[count:]
+        for is_voter, paused in ((False, kept[: (len(kept) + 1) // 2]), (True, changed + kept[:1])):
+            await asyncio.gather(
+                self.run_voter_command(journal_id, changed, is_voter),
+                disturb_leader(self.generator.uniform(0.5, 3), self.generator.choice(("", "intact", "empty", "old"))),
+            )
+            await self.wait_until_ready()
+            await self.pause_quorum(journal_id, paused, 2)
 
     async def block_links(self, links: Links, duration_s: float, loss: QuorumLoss | None = None) -> None:
         """Blocks links in addition to those of overlapping calls, and records loss for that interval."""

@@ -69,6 +69,13 @@ class JournalReading(NamedTuple):
     instruction_index: int
     seal_number: int
     is_early: bool
+    journal_id: int
+
+
+class Rebalance(NamedTuple):
+    time_ms: int
+    effective_period: int
+    end_indexes: list[int]
 
 
 @dataclass(frozen=True)
@@ -174,6 +181,7 @@ class Registration:
 
     index: int
     time_ms: int
+    battery_index: int
     enrolled_from_s: int
     journal_id: int
     region_id: str
@@ -249,6 +257,8 @@ class Journal:
     availabilities: dict[str, list[tuple[int, int]]] = field(default_factory=dict)  # (time_ms, state) by battery_id.
     market_entries: list[MarketEntry] = field(default_factory=list)
     readings: list[JournalReading] = field(default_factory=list)
+    rebalances: list[Rebalance] = field(default_factory=list)
+    voter_changes: list[tuple[int, bool]] = field(default_factory=list)  # (dispatch replica, is_voter)
     cuts: dict[tuple[int, int], Cut] = field(default_factory=dict)  # By (seal number, journal id).
     statements: dict[tuple[int, int], Statement] = field(default_factory=dict)  # By (period, revision).
     integrity_errors: list[str] = field(default_factory=list)
@@ -257,6 +267,16 @@ class Journal:
     def list_decisions(self) -> list[JournalInstruction | Refusal]:
         decisions: list[JournalInstruction | Refusal] = [*self.instructions, *self.refusals.values()]
         return sorted(decisions, key=lambda item: item.index)
+
+    def list_shard_journals(self, battery_id: str, second: int) -> list[int]:
+        """Returns the journal that takes a reading, for a gateway that knows no rebalance, one, two and so on."""
+        registration = self.registry[battery_id]
+        journal_ids = [registration.journal_id]
+        for item in self.rebalances:
+            if item.effective_period <= second // PERIOD_S:
+                shard = bisect_right(item.end_indexes, registration.battery_index)
+                journal_ids.append(shard + 1 if shard < len(item.end_indexes) else registration.journal_id)
+        return journal_ids
 
     def get_index_at(self, time_ms: float) -> int:
         """Returns the index of the last dispatch entry whose time is not after time_ms."""
@@ -376,10 +396,16 @@ def parse_enrolment(journal: Journal, decoder: Decoder, header: Header) -> None:
         journal_id, ratings = decoder.read_int32() + 1, [(header.time_ms, decoder.read_int32(), decoder.read_int32())]
         decoder.read_int32()  # capacity_wh
         decoder.read_text()  # hub_id
-        journal.battery_ids.append(battery_id)
         journal.registry[battery_id] = Registration(
-            header.entry_index, header.time_ms, enrolled_from_s, journal_id, region_id, ratings
+            header.entry_index,
+            header.time_ms,
+            len(journal.battery_ids),
+            enrolled_from_s,
+            journal_id,
+            region_id,
+            ratings,
         )
+        journal.battery_ids.append(battery_id)
         place_battery(journal, battery_id, region_id, header)
 
 
@@ -503,7 +529,7 @@ def parse_market_entry(journal: Journal, decoder: Decoder, header: Header) -> No
     journal.market_entries.append(MarketEntry(header.entry_index, header.time_ms, header.entry_type, period, values))
 
 
-def parse_readings(journal: Journal, decoder: Decoder, period: int, seal_number: int) -> None:
+def parse_readings(journal: Journal, decoder: Decoder, header: Header, seal_number: int) -> None:
     decoder.read_varint()  # reading count
     instruction_index, rows = 0, []
     for _ in range(decoder.read_varint()):
@@ -513,10 +539,10 @@ def parse_readings(journal: Journal, decoder: Decoder, period: int, seal_number:
         for battery_delta, second_value, energy_j in zip(*[decoder.read_reading_column(size) for _ in range(3)]):
             battery_index += battery_delta
             second_offset = second_value if battery_delta else second_offset + 1 + second_value
-            battery_id, second = journal.battery_ids[battery_index], period * PERIOD_S + second_offset
+            battery_id, second = journal.battery_ids[battery_index], header.period * PERIOD_S + second_offset
             rows.append((battery_id, second, energy_j, instruction_index))
     is_early = decoder.data[decoder.position :] == b"\1"
-    journal.readings += [JournalReading(*row, seal_number, is_early) for row in rows]
+    journal.readings += [JournalReading(*row, seal_number, is_early, header.journal_id) for row in rows]
 
 
 def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: bytes, seal_number: int) -> None:
@@ -556,7 +582,12 @@ def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: by
             for index, household_id in zip(indexes, decoder.read_list(decoder.read_text), strict=True):
                 journal.registry[journal.battery_ids[index]].households.append((period, household_id))
         case 64:
-            parse_readings(journal, decoder, header.period, seal_number)
+            parse_readings(journal, decoder, header, seal_number)
+        case 93:
+            _, period, end_indexes = decoder.read_text(), decoder.read_int64(), decoder.read_list(decoder.read_int32)
+            journal.rebalances.append(Rebalance(header.time_ms, period, end_indexes))
+        case 2:
+            journal.voter_changes.append((decoder.read_int32(), bool(decoder.read_byte())))
 
 
 def read_bundles(bundles_directory: Path, journal_count: int) -> Journal:
@@ -599,6 +630,8 @@ def read_bundles(bundles_directory: Path, journal_count: int) -> Journal:
                 else:
                     journal.integrity_errors.append(f"{location} has a missing or altered payload in {name}")
             journal.cuts[seal_number, journal_id] = (index, entry_hash)
+    # Settlement takes the first copy of a reading by seal, and then by journal.
+    journal.readings.sort(key=lambda item: item.seal_number)
     return journal
 
 

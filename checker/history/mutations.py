@@ -10,6 +10,7 @@ from . import (
     delivery_checks,
     meter_corrections,
     payout,
+    resizing,
     restrictions,
     statement_checks,
     telemetry,
@@ -17,7 +18,18 @@ from . import (
 from .api_clients import TWO_NODE
 from .fleet import UNREQUESTED_REASON_CODE
 from .journal import Delivery, Journal, Split
-from .records import AdminCommand, Attempt, DiskSample, Fault, History, Json, PowerLimit, QuorumLoss, Submission
+from .records import (
+    AdminCommand,
+    Attempt,
+    DiskSample,
+    Fault,
+    History,
+    Json,
+    PowerLimit,
+    QuorumLoss,
+    Submission,
+    VoterChange,
+)
 from .report import Report
 
 Check = Callable[[History, Journal, Report], None]
@@ -125,6 +137,7 @@ def generate_mutations(history: History, journal: Journal) -> Iterator[Mutation]
     yield from generate_booking_mutations(history, journal)
     yield from generate_delivery_mutations(history, journal)
     yield from generate_telemetry_mutations(history)
+    yield from generate_resizing_mutations(history, journal)
     if history.restrictions:
         yield from generate_administration_mutations(history, journal)
 
@@ -264,6 +277,20 @@ def generate_administration_mutations(history: History, journal: Journal) -> Ite
     yield "MC_WRONG_ENTRIES", meter_corrections.check_meter_corrections, replace(history, meter_corrections=rejected)
     uncorrected = [entry for entry in journal.market_entries if entry.entry_type != 68]
     yield "P3_WRONG_TOTAL", statement_checks.check_statements, replace(journal, market_entries=uncorrected)
+
+
+def generate_resizing_mutations(history: History, journal: Journal) -> Iterator[Mutation]:
+    moved = [item._replace(journal_id=3 - item.journal_id) for item in journal.readings]
+    yield "MT_WRONG_SHARD", resizing.check_shards, replace(journal, readings=moved)
+    yield "JN_WRONG_VOTER_ENTRIES", resizing.check_voters, replace(journal, voter_changes=[(0, False)])
+    change = VoterChange([], True, ["dispatch-0"], {"dispatch-0": []})
+    yield "JN_WRONG_VOTERS", resizing.check_voters, replace(history, voter_changes=[change])
+    if journal.rebalances:
+        earlier = [item._replace(effective_period=0) for item in journal.rebalances]
+        for code in ("MT_REBALANCE_LOST", "MT_REBALANCE_OF_BEGUN_PERIOD"):
+            yield code, resizing.check_shards, replace(journal, rebalances=earlier)
+        refused = [replace(item, status=422) for item in history.rebalances]
+        yield "MT_REBALANCE_REFUSED", resizing.check_shards, replace(history, rebalances=refused)
 
 
 def generate_telemetry_mutations(history: History) -> Iterator[Mutation]:

@@ -182,6 +182,16 @@ class MeterCorrection:
     answers: list[Attempt]  # To the proposal and to the decision.
 
 
+@dataclass(frozen=True)
+class VoterChange:
+    """A command that succeeded. reported_voters has the `voters` in the status of each expected voter afterwards."""
+
+    nodes: list[str]
+    is_voter: bool
+    expected_voters: list[str]
+    reported_voters: dict[str, list[str]]
+
+
 @dataclass
 class Fault:
     name: str
@@ -242,6 +252,8 @@ class History:
     restrictions: list[Restriction] = field(default_factory=list)
     meter_corrections: list[MeterCorrection] = field(default_factory=list)
     market_imports: list[tuple[str, str, Attempt]] = field(default_factory=list)  # (input name, file, the request)
+    rebalances: list[Attempt] = field(default_factory=list)
+    voter_changes: list[VoterChange] = field(default_factory=list)
     schedule_samples: list[Attempt] = field(default_factory=list)
     feed_errors: list[Attempt] = field(default_factory=list)
     final_feeds: list[list[Json]] = field(default_factory=list)  # The whole feed from each api node, after the run.

@@ -36,6 +36,7 @@ from .faults import FaultInjector
 from .fleet import FleetProcess, Outage, create_enrolments
 from .meter_corrections import correct_meters
 from .records import PERIOD_S, Enrolment, History, get_time
+from .resizing import rebalance_shards
 from .restrictions import change_restrictions
 from .telemetry import follow_telemetry, sample_declarations
 
@@ -55,6 +56,7 @@ class Options:
     has_small_retention: bool
     has_partitions: bool
     has_fleet_changes: bool
+    has_spare_shard: bool
     is_gb_balancing: bool
 
 
@@ -133,7 +135,7 @@ async def run_clients(
         if options.has_fleet_changes:
             senders += [
                 group.create_task(send(cluster, history, options.seed, end_time))
-                for send in (change_restrictions, correct_meters)
+                for send in (change_restrictions, correct_meters, rebalance_shards)
             ]
         await injector.inject_faults(options.fault_names, end_time)
         await asyncio.sleep(5)
@@ -170,7 +172,7 @@ def verify_bundles(cluster: Cluster, history: History, output_directory: Path) -
 
 def record_history(options: Options, output_directory: Path) -> History:
     """Writes the bundles and history.pickle to output_directory. Always stops the processes that it started."""
-    cluster = Cluster(output_directory / "cluster", options.base_port, options.has_partitions)
+    cluster = Cluster(output_directory / "cluster", options.base_port, options.has_partitions, options.has_spare_shard)
     history = History(0, create_enrolments(options.battery_count, random.Random(options.seed)))
     stop_path = output_directory / "stop-fleet"
     processes: list[BaseProcess] = []

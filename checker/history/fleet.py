@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import math
+import os
 import pickle
 import random
 import ssl
@@ -565,3 +566,5 @@ class FleetProcess:
             attachment.ended_at = min(attachment.ended_at, get_time())
         history.readings = [reading for client in clients for reading in client.readings]
         self.result_path.write_bytes(pickle.dumps(history))
+        # The event loop's shutdown would still confirm setpoints, which the written history lacks.
+        os._exit(0)

@@ -106,6 +106,26 @@ The checker now also follows the telemetry, fetches declarations, submits a floo
 | Random OpenADR events from a separate server, with killed instances and leaders | Schedules and limits equalled those of the priority rule in all 25 rounds |
 | A rotation of the authority under dispatch, with a node down and a revoked operator | All 257 instructions were accepted, and the old and revoked certificates were refused |
 
+## Changes of voters and shards
+
+Two scenarios remove voters and add them again while the leader is paused, killed, or restarted on an old or empty disk. After each step they pause just enough of the present
+voters that only a majority of the former ones would commit. The administrator rebalances beside all other faults, and each reading must lie in a shard of its own period.
+These runs had 150 batteries, on 4 CPUs of a shared host.
+
+| Commit | Options | Accepted | Readings | Result |
+|---|---|---:|---:|---|
+| `19f9d706` | `--seed 120101`, starved gateways and a flood | 5,088 | 29,931 | Two gateways counted the batteries that had left a starved one: `reporting_count` was 25 in a region of 20. Another report was the checker's, whose batteries confirmed a setpoint after their history was written |
+| After `cdec6d3c` | `--seed 120102 --add-shard --small-retention`, 12 changes of a voter and 4 rebalances | 6,352 | 37,212 | No violation. The self-test detected all 107 mutations |
+
+| Separate trial | Result |
+|---|---|
+| 44 bookings of up to the whole offer, with homes | 43 were delivered to 99.3%. One got 98.6%, and was not reported at risk |
+| 25 rounds of random OpenADR events, with two instances and killed leaders | Schedules and limits equalled those of the priority rule, and the usage report equalled the statements |
+| `sigsum-witness` with an outage, lost state, a settler down, and a fork | Each gave the documented alarm, or none |
+| Floods of 4,000 instructions, with a cease and with a killed leader | Each id had one final outcome. Another identity waited at most 285 ms without the kill |
+| A day of 90 homes in four minutes, with limits, opt-outs, a change of zone, cut-off batteries and a killed leader | No setpoints exceeded a limit, the audit passed, and both payouts were equal |
+| Growth to five voters and three shards with kills, a shrink after a lost host, and a restore. Every reading was sent again after the growth and the restore | All totals were those of the acknowledged readings |
+
 ## Review of changed tests
 
 | Change | Verdict |

@@ -153,6 +153,26 @@ A model that wrote no product code read every changed or deleted line of a test 
 | `HandshakeQueueTest`, `ForkedAuditsTest`, `ReadingOutboxTest`, `BatteryClientTest`, fixtures and changed signatures | As exact, for changed behaviour | None |
 | The history checker excuses an `idle` record while an earlier release is in flight, a refused booking of 0 W that names a later booking, and a reported unsent instruction beside a starved gateway | **Looser,** each for a documented outcome. The reviewer made these changes, and nobody else has read them. | None |
 
+## Changes of voters and shards
+
+Another model that wrote no product code read every changed or deleted line of a test or checker from `b13ee025` to `88e05930`, and the exemptions that the previous reviewer had added to the history checker.
+No released fixture or golden vector was modified.
+
+| Change | Verdict | Action |
+|---|---|---|
+| The history checker excused an `idle` record after any earlier setpoint of 0 W | Looser than needed. A hold counted too, and so did one that other setpoints preceded. | Only a release that directly follows the running setpoint counts. |
+| It accepted the refusal of any booking of 0 W that names a later booking | Looser than the docs, in which only an imported baseline provides energy or room | That baseline must oppose the later booking. |
+| It excused any reported, unsent instruction while one gateway was starved | Looser than the promise. The other gateway could have dropped setpoints too. | No battery with power may have stayed at the other gateway. The self-test has that case. |
+| `HomesTest` allows 3,360 W for 3 s | Looser than needed. One second is 2,659 W off, and no other over 1,548 W. | At most one second may exceed 2,000 W. |
+| `ControlLoopTest` allows slowly ramping inverters 0.6% | Looser than before, but within the target of 1%. Its new bound of 0.2% on each seed's setpoints catches the wrong trim for which the old bound was chosen. | None |
+| `BookingScheduleTest` expects an offer of 4,491 W, not 4,500 W | As exact. The margin applies only beside over 8 flows in both directions, for which the docs state 97%. An offer in one direction keeps none. | None |
+| `TestVtn` checks requests against the contract, and no longer for ten required members | Stricter with the contract's file. Without it, nothing is validated. | None |
+| `OpenAdrTest` waits until a report equals the latest statements | Stricter than the former range between revisions | None |
+| The simulation's `ReadingChecker` and `StatementChecker` allow a copy in a second shard, even an altered one | **Looser than P3** for a device that sends two values, since the first committed need not count. The shard must be one that the gateway could know. | The promise states that limit. The history checker still requires the acknowledged value. |
+| The simulation's `P1_DURABILITY` and `SimulatedReplica` count a majority with the product's `isQuorum` | Looser: one mistake would pass both. | The simulation counts for itself. The history checker pauses the present voters' majority after each change. |
+| `ClusterConfigurationTest` no longer refuses two dispatch replicas or two of a shard; `StorageFaultTest` names storage version 6 | They follow the changed rules. | None |
+| `MeteringFixture`, `StreamBatchTest`, two seeded bugs' contexts, fixtures and changed signatures | The same assertions | None |
+
 ## Promises that became narrower
 
 - Without Request Problem Information, a message may get no answer, or PUBACK 0x90 or 0x99, in place of a DISCONNECT.

@@ -141,7 +141,8 @@ final class SimulatedCluster {
           listPossibleVoters(members)
               .anyMatch(
                   voters ->
-                      Membership.createInitial(voters).isQuorum(Membership.createBitmap(holders))),
+                      2 * Integer.bitCount(voters & Membership.createBitmap(holders))
+                          > Integer.bitCount(voters)),
           () -> "only " + holders + " have synced the committed " + header);
     }
   }

@@ -1,5 +1,7 @@
 package com.rubicell.metering;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
@@ -35,6 +37,7 @@ public final class ShardBenchmark implements Callable<Integer> {
       new ClusterSettings("benchmark", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int REGION_COUNT = 40;
+private static final int MESSAGE_READING_COUNT = 2000;
   private static final int BACKLOG_SECONDS = 1200;
 
   /** One of this many batteries sends early readings. */
@@ -61,12 +64,15 @@ public final class ShardBenchmark implements Callable<Integer> {
       description = "Batteries that return with 1,200 shuffled readings each, 10%% repeated.")
   private int returningCount;
 
+@Option(names = "--hubs", description = "Fills each backlog message with several batteries.")
+private boolean hasHubs;
+
   private final Simulation simulation = new Simulation(1);
   private final Random random = new Random(1);
   private final List<SimulatedEnvironment> environments = new ArrayList<>();
   private final List<JournalReplica> replicas = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
-  private long expectedDuplicateCount;
+  
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new ShardBenchmark()).execute(arguments));
@@ -91,13 +97,14 @@ public final class ShardBenchmark implements Callable<Integer> {
     environments.forEach(SimulatedEnvironment::resume);
     measurePhase("outage", this::runUntilDrained);
     for (int battery = 0; battery < returningCount; battery++) {
-      gateways.get(battery % gatewayCount).returningIndexes.add(battery);
+      int[] ages = IntArrays.shuffle(IntStream.range(0, BACKLOG_SECONDS * 11 / 10).toArray(), random);
+gateways.get(battery % gatewayCount).backlogs.add(new Backlog(battery, IntArrayList.wrap(ages)));
     }
     measurePhase("backlog", this::runUntilDrained);
     System.out.printf(
         "%,d duplicates; the batteries repeated %,d readings%n",
         gateways.stream().mapToLong(gateway -> gateway.getStatistics().duplicateCount()).sum(),
-        expectedDuplicateCount);
+        returningCount * BACKLOG_SECONDS / 10);
     return 0;
   }
 
@@ -150,7 +157,9 @@ public final class ShardBenchmark implements Callable<Integer> {
     return gateways.stream().mapToLong(gateway -> gateway.getStatistics().committedCount()).sum();
   }
 
-  private record Enrolment(int batteryIndex) implements ReadingEnrolment {
+  private record Backlog(int battery, IntArrayList ages) {}
+
+private record Enrolment(int batteryIndex) implements ReadingEnrolment {
     @Override
     public int shard() {
       return 0;
@@ -177,7 +186,7 @@ public final class ShardBenchmark implements Callable<Integer> {
     private static final int TICKS_PER_SECOND = 50;
 
     final IntArrayList batteryIndexes = new IntArrayList();
-    final IntArrayList returningIndexes = new IntArrayList();
+    final Queue<Backlog> backlogs = new ArrayDeque<>();
     private final ReadingUploader uploader;
     private final long firstSecond = simulation.getTimeMillis() / 1000;
     private long tickCount;
@@ -195,7 +204,7 @@ public final class ShardBenchmark implements Callable<Integer> {
     }
 
     boolean isDrained() {
-      return returningIndexes.isEmpty()
+      return backlogs.isEmpty()
           && getStatistics().pendingCount() < 1.5 * batteryIndexes.size();
     }
 
@@ -211,16 +220,25 @@ public final class ShardBenchmark implements Callable<Integer> {
         addReading(battery, second + leadSeconds, second % 1000 * REGION_COUNT + region);
       }
       uploader.endSubmission();
-      while (!returningIndexes.isEmpty() && uploader.getBacklogCredit(0) > 2 * BACKLOG_SECONDS) {
-        int battery = returningIndexes.popInt();
-        int[] ages = IntStream.range(0, BACKLOG_SECONDS * 11 / 10).toArray();
-        beginSubmission(/* backlog= */ true);
-        for (int age : IntArrays.shuffle(ages, random)) {
-          addReading(battery, firstSecond - 2 - age % BACKLOG_SECONDS, 0);
-        }
-        expectedDuplicateCount += ages.length - BACKLOG_SECONDS;
-        uploader.endSubmission();
+      while (!backlogs.isEmpty() && uploader.getBacklogCredit(0) >= MESSAGE_READING_COUNT) {
+        sendBacklogMessage();
       }
+    }
+
+    /** A battery whose backlog a message cuts waits for all others, which leaves the most gaps. */
+    private void sendBacklogMessage() {
+      beginSubmission(/* backlog= */ true);
+      int room = MESSAGE_READING_COUNT;
+      do {
+        Backlog backlog = backlogs.remove();
+        for (; room > 0 && !backlog.ages().isEmpty(); room--) {
+          addReading(backlog.battery(), firstSecond - 2 - backlog.ages().popInt() % BACKLOG_SECONDS, 0);
+        }
+        if (!backlog.ages().isEmpty()) {
+          backlogs.add(backlog);
+        }
+      } while (hasHubs && room > 0 && !backlogs.isEmpty());
+      uploader.endSubmission();
     }
 
     private void beginSubmission(boolean backlog) {

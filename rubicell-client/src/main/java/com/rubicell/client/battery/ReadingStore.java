@@ -200,10 +200,11 @@ final class ReadingStore {
         continue;
       }
       int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
-      if (count < countBacklog(slot) && message.getReadingCount() > 0 && !attachedSlots.get(slot)) {
-        nextBacklogSlot = slot;
-        break;
-      }
+      if (count < countBacklog(slot) && message.getReadingCount() > 0) {
+// The slot's turn continues. Until its remainder arrives, the shard must store its gaps.
+nextBacklogSlot = slot;
+if (!attachedSlots.get(slot)) { break; }
+}
       if (count > 0) {
         getBacklog(slot).moveReadings(message, count);
         backlogCount -= count;

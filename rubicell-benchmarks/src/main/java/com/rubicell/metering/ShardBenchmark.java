@@ -1,7 +1,5 @@
 package com.rubicell.metering;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
@@ -17,8 +15,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +37,7 @@ public final class ShardBenchmark implements Callable<Integer> {
       new ClusterSettings("benchmark", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int REGION_COUNT = 40;
-private static final int MESSAGE_READING_COUNT = 2000;
+  private static final int MESSAGE_READING_COUNT = 2000;
   private static final int BACKLOG_SECONDS = 1200;
 
   /** One of this many batteries sends early readings. */
@@ -64,15 +64,14 @@ private static final int MESSAGE_READING_COUNT = 2000;
       description = "Batteries that return with 1,200 shuffled readings each, 10%% repeated.")
   private int returningCount;
 
-@Option(names = "--hubs", description = "Fills each backlog message with several batteries.")
-private boolean hasHubs;
+  @Option(names = "--hubs", description = "Fills each backlog message with several batteries.")
+  private boolean hasHubs;
 
   private final Simulation simulation = new Simulation(1);
   private final Random random = new Random(1);
   private final List<SimulatedEnvironment> environments = new ArrayList<>();
   private final List<JournalReplica> replicas = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
-  
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new ShardBenchmark()).execute(arguments));
@@ -97,8 +96,12 @@ private boolean hasHubs;
     environments.forEach(SimulatedEnvironment::resume);
     measurePhase("outage", this::runUntilDrained);
     for (int battery = 0; battery < returningCount; battery++) {
-      int[] ages = IntArrays.shuffle(IntStream.range(0, BACKLOG_SECONDS * 11 / 10).toArray(), random);
-gateways.get(battery % gatewayCount).backlogs.add(new Backlog(battery, IntArrayList.wrap(ages)));
+      int[] ages =
+          IntArrays.shuffle(IntStream.range(0, BACKLOG_SECONDS * 11 / 10).toArray(), random);
+      gateways
+          .get(battery % gatewayCount)
+          .backlogs
+          .add(new Backlog(battery, IntArrayList.wrap(ages)));
     }
     measurePhase("backlog", this::runUntilDrained);
     System.out.printf(
@@ -159,7 +162,7 @@ gateways.get(battery % gatewayCount).backlogs.add(new Backlog(battery, IntArrayL
 
   private record Backlog(int battery, IntArrayList ages) {}
 
-private record Enrolment(int batteryIndex) implements ReadingEnrolment {
+  private record Enrolment(int batteryIndex) implements ReadingEnrolment {
     @Override
     public int shard() {
       return 0;
@@ -204,8 +207,7 @@ private record Enrolment(int batteryIndex) implements ReadingEnrolment {
     }
 
     boolean isDrained() {
-      return backlogs.isEmpty()
-          && getStatistics().pendingCount() < 1.5 * batteryIndexes.size();
+      return backlogs.isEmpty() && getStatistics().pendingCount() < 1.5 * batteryIndexes.size();
     }
 
     private void handleTick() {
@@ -232,7 +234,8 @@ private record Enrolment(int batteryIndex) implements ReadingEnrolment {
       do {
         Backlog backlog = backlogs.remove();
         for (; room > 0 && !backlog.ages().isEmpty(); room--) {
-          addReading(backlog.battery(), firstSecond - 2 - backlog.ages().popInt() % BACKLOG_SECONDS, 0);
+          addReading(
+              backlog.battery(), firstSecond - 2 - backlog.ages().popInt() % BACKLOG_SECONDS, 0);
         }
         if (!backlog.ages().isEmpty()) {
           backlogs.add(backlog);

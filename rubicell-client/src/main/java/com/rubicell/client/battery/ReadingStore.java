@@ -201,10 +201,12 @@ final class ReadingStore {
       }
       int count = Math.min(countBacklog(slot), maxCount - message.getReadingCount());
       if (count < countBacklog(slot) && message.getReadingCount() > 0) {
-// The slot's turn continues. Until its remainder arrives, the shard must store its gaps.
-nextBacklogSlot = slot;
-if (!attachedSlots.get(slot)) { break; }
-}
+        // The slot's turn continues. Until its remainder arrives, the shard must store its gaps.
+        nextBacklogSlot = slot;
+        if (!attachedSlots.get(slot)) {
+          break;
+        }
+      }
       if (count > 0) {
         getBacklog(slot).moveReadings(message, count);
         backlogCount -= count;

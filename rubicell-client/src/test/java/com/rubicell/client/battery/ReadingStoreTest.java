@@ -26,7 +26,8 @@ class ReadingStoreTest {
     var messages = new ArrayList<List<Integer>>();
     while (store.countSendableBacklog(slots) > 0) {
       ReadingQueue message = store.takeBacklog(slots, slots, /* credit= */ 100);
-      messages.add(IntStream.range(0, message.getReadingCount()).mapToObj(message::getSlot).toList());
+      messages.add(
+          IntStream.range(0, message.getReadingCount()).mapToObj(message::getSlot).toList());
     }
 
     assertEquals(

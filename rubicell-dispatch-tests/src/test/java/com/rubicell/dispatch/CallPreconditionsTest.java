@@ -14,6 +14,8 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
 import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.protocol.RevocationList;
 import java.math.BigInteger;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CallPreconditionsTest {
@@ -121,6 +124,20 @@ class CallPreconditionsTest {
     assertEquals(2, fixture.listRegions().getFirst().excludedCount());
     assertInstanceOf(Committed.class, sendChange(inclusion, newTicket));
     assertEquals(1, fixture.listRegions().getFirst().excludedCount());
+  }
+
+  @Test
+  void doesNotRunADelayedChangeOfRestrictionsAfterALaterOneOfAnotherSize() {
+    List<String> ids = IntStream.range(0, 1_000).mapToObj(i -> "limit-" + i).toList();
+    var small = new DispatchRequest.Append(new RestrictionEnd(CALLER, ids.subList(0, 1)));
+    var large =
+        new DispatchRequest.Append(RestrictionParts.divideEnd(new RestrictionEnd(CALLER, ids)));
+    for (var pair : List.of(List.of(small, large), List.of(large, small), List.of(large, large))) {
+      Ticket delayedTicket = fetchTicket(pair.getFirst());
+      assertInstanceOf(
+          DispatchReply.Rejected.class, sendChange(pair.getLast(), fetchTicket(pair.getLast())));
+      assertInstanceOf(Ticket.class, sendChange(pair.getFirst(), delayedTicket));
+    }
   }
 
   @Test

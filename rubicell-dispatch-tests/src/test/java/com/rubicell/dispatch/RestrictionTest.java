@@ -6,23 +6,30 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.CommandResult;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.RestrictionsAdded;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +40,7 @@ final class RestrictionTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
   private final DispatchFixture fixture = new DispatchFixture(5);
+  private final long limitEndMillis = getTimeMillis() + HOUR_MILLIS;
 
   @BeforeEach
   void connectFleet() {
@@ -233,6 +241,108 @@ final class RestrictionTest {
     fixture.appendEntry(new RestrictionEnd(CALLER, List.of("limit")));
     assertEquals(List.of(), listIds());
     assertEquals(1, requireAdded(other).addedCount());
+  }
+
+  @Test
+  void addsALargeRequestInPartsBetweenWhichInstructionsPass() {
+    requireAdded(createManyLimits(1).getFirst());
+    var addition = new RestrictionAddition(CALLER, createManyLimits(2_501));
+    var result =
+        fixture.startCommand(fixture.client, new Append(RestrictionParts.divideAddition(addition)));
+    waitForAdditions(2);
+    long instructionIndex =
+        fixture.requireAccepted(fixture.createRequest("i", 900, "north")).index();
+
+    var answer = (RestrictionsAdded) fixture.awaitResult(result).orElseThrow();
+
+    assertEquals(2_500, answer.addedCount());
+    assertEquals(2_501, Arrays.stream(answer.guaranteedMillis()).filter(time -> time > 0).count());
+    assertEquals(
+        List.of(1, 999, 1_000, 501),
+        listAdditions().stream().map(part -> part.restrictions().size()).toList());
+    assertTrue(instructionIndex < answer.index());
+    var event = (DispatchEvent.RestrictionsChanged) fixture.listEvents().getLast().event();
+    assertEquals(2_500, event.restrictionCount());
+    assertEquals(
+        addition.restrictions().stream()
+            .skip(1)
+            .map(Restriction::restrictionId)
+            .sorted()
+            .limit(100)
+            .toList(),
+        event.restrictions().stream().map(row -> row.restriction().restrictionId()).toList());
+  }
+
+  @Test
+  void changesNoPartOfALargeRequestWhoseLastRowIsInvalid() {
+    List<Restriction> limits = createManyLimits(2_000);
+    var invalid = new ArrayList<>(limits);
+    invalid.add(limits.getFirst());
+    assertInstanceOf(
+        Rejected.class,
+        fixture.appendEntry(
+            RestrictionParts.divideAddition(new RestrictionAddition(CALLER, invalid))));
+    assertEquals(List.of(), listIds());
+
+    fixture.appendEntry(RestrictionParts.divideAddition(new RestrictionAddition(CALLER, limits)));
+    List<String> ids = limits.stream().map(Restriction::restrictionId).toList();
+    List<String> firstIds = listIds();
+    var unknownEnd =
+        new RestrictionEnd(CALLER, Stream.concat(ids.stream(), Stream.of("typo")).toList());
+    assertInstanceOf(Rejected.class, fixture.appendEntry(RestrictionParts.divideEnd(unknownEnd)));
+    assertEquals(firstIds, listIds());
+    fixture.appendEntry(RestrictionParts.divideEnd(new RestrictionEnd(CALLER, ids)));
+    assertEquals(List.of(), listIds());
+  }
+
+  @Test
+  void nextLeaderAddsTheRemainingPartsWithoutTheCaller() {
+    var addition = new RestrictionAddition(CALLER, createManyLimits(4_000));
+    var _ =
+        fixture.startCommand(fixture.client, new Append(RestrictionParts.divideAddition(addition)));
+    waitForAdditions(1);
+
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof DispatchCall));
+    fixture.getReplicas().forEach(fixture::restartReplica);
+    fixture.runForMillis(3_000);
+
+    assertEquals(
+        addition.restrictions(),
+        listAdditions().stream().flatMap(part -> part.restrictions().stream()).toList());
+  }
+
+  private List<Restriction> createManyLimits(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new Restriction(
+                    "limit-" + i,
+                    "z",
+                    List.of(),
+                    Optional.empty(),
+                    limitEndMillis,
+                    Optional.of(8_000),
+                    Optional.empty(),
+                    Optional.empty()))
+        .toList();
+  }
+
+  private void waitForAdditions(int count) {
+    for (int millis = 0; millis < 1_000 && listAdditions().size() < count; millis++) {
+      fixture.runForMillis(1);
+    }
+    assertEquals(count, listAdditions().size());
+  }
+
+  private List<RestrictionAddition> listAdditions() {
+    return fixture.readEntries().stream()
+        .flatMap(entry -> DispatchEntry.decode(entry).stream())
+        .filter(RestrictionAddition.class::isInstance)
+        .map(RestrictionAddition.class::cast)
+        .toList();
   }
 
   private TestInverter connectInverter(String batteryId, int chargeWattHours) {

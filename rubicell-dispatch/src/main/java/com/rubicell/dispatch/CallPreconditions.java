@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
 import com.rubicell.protocol.RevocationList;
@@ -19,7 +20,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a caller's request may run, at the moment when it would take effect. An api node
@@ -33,6 +36,9 @@ import java.util.function.Consumer;
 final class CallPreconditions {
   /** Batteries that share a bucket can only cause a needless resend. */
   private static final int BUCKET_COUNT = 1 << 14;
+
+  private static final String PARTS_SUBJECT = "restrictions in parts";
+  private static final String IDS_SUBJECT = "restrictions by id";
 
   private final DispatchState state;
   private final RevocationList revocations = new RevocationList();
@@ -74,13 +80,29 @@ final class CallPreconditions {
     List<String> subjects = listSubjects(call.request());
     if (ticket.term() != call.term()
         || ticket.number() > ticketCount
-        || subjects.stream()
+        || Stream.concat(
+                subjects.stream(), findSharedSubject(call.request(), /* isOwn= */ false).stream())
             .anyMatch(
                 subject -> lastTicketNumberBySubject.getOrDefault(subject, 0L) > ticket.number())) {
       return false;
     }
     subjects.forEach(subject -> lastTicketNumberBySubject.put(subject, ticket.number()));
+    findSharedSubject(call.request(), /* isOwn= */ true)
+        .ifPresent(subject -> lastTicketNumberBySubject.merge(subject, ticket.number(), Math::max));
     return true;
+  }
+
+  /**
+   * The ids in {@link RestrictionParts} are not decoded here, so they conflict with every change of
+   * restrictions. Returns the subject for all commands of the request's form, or of the other form.
+   */
+  private static Optional<String> findSharedSubject(DispatchRequest request, boolean isOwn) {
+    return switch (request) {
+      case Append(RestrictionParts _) -> Optional.of(isOwn ? PARTS_SUBJECT : IDS_SUBJECT);
+      case Append(RestrictionAddition _), Append(RestrictionEnd _) ->
+          Optional.of(isOwn ? IDS_SUBJECT : PARTS_SUBJECT);
+      default -> Optional.empty();
+    };
   }
 
   /** A command can undo another only if they have a subject in common. */
@@ -100,6 +122,7 @@ final class CallPreconditions {
       case Append(RestrictionAddition addition) ->
           addition.restrictions().stream().map(Restriction::restrictionId).toList();
       case Append(RestrictionEnd end) -> end.restrictionIds();
+      case Append(RestrictionParts _) -> List.of(PARTS_SUBJECT);
       default -> List.of();
     };
   }

@@ -33,6 +33,7 @@ import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;
@@ -110,7 +111,10 @@ final class CommandProcessor {
     this.settings = settings;
     restrictions =
         new RestrictionCommands(
-            log, state, (entry, task) -> appendEntry(entry, log.getTimeMillis(), _ -> task.run()));
+            log,
+            state,
+            (entry, task) -> appendEntry(entry, log.getTimeMillis(), _ -> task.run()),
+            this::pauseForOtherTasks);
   }
 
   /**
@@ -128,6 +132,11 @@ final class CommandProcessor {
 
   /** Starts the next command or import step, unless one is in progress. */
   void processQueue() {
+    if (!isBusy && state.getRestrictions().hasPendingParts()) {
+      pauseForOtherTasks(
+          () ->
+              appendEntry(state.getRestrictions().decodeNextPart(), log.getTimeMillis(), _ -> {}));
+    }
     if (!state.getImports().isFullyStaged()) {
       stagedImport = null;
       deferredItems.reversed().forEach(queue::addFirst);
@@ -215,9 +224,15 @@ final class CommandProcessor {
               decision,
               timeMillis,
               () -> state.getMeterCorrections().checkDecision(decision));
+      case Append(RestrictionParts parts) ->
+          restrictions.changeRestrictions(parts, item.responder());
       case Append(RestrictionAddition addition) ->
-          restrictions.addRestrictions(addition, item.responder());
-      case Append(RestrictionEnd end) -> restrictions.endRestrictions(end, item.responder());
+          restrictions.changeRestrictions(
+              new RestrictionParts(/* isEnd= */ false, List.of(addition.encode())),
+              item.responder());
+      case Append(RestrictionEnd end) ->
+          restrictions.changeRestrictions(
+              new RestrictionParts(/* isEnd= */ true, List.of(end.encode())), item.responder());
       case Append(ShardRebalance proposal) -> rebalanceShards(item, proposal.caller(), timeMillis);
       case Append append -> appendOnce(item, append.entry(), timeMillis);
     }
@@ -338,6 +353,7 @@ final class CommandProcessor {
           FleetImportPart _,
           RestrictionAddition _,
           RestrictionEnd _,
+          RestrictionParts _,
           RefusedAttempts _ ->
           role == NodeRole.API;
       case StatementDigest _ -> role == NodeRole.SETTLER;
@@ -526,6 +542,12 @@ final class CommandProcessor {
           continuation.run();
           processQueue();
         });
+  }
+
+  /** As {@link #pauseUntilApplied}, for a moment. */
+  private void pauseForOtherTasks(Runnable continuation) {
+    isBusy = true;
+    log.schedule(RestrictionCommands.STEP_DELAY_NANOS, () -> pauseUntilApplied(0, continuation));
   }
 
   private void resumeQueue() {

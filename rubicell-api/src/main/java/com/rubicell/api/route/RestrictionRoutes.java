@@ -24,7 +24,9 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
 import io.vertx.core.Future;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -174,16 +176,28 @@ public final class RestrictionRoutes {
       List<Restriction> restrictions,
       ObjectNode answer,
       Consumer<Rejected> rejectionHandler) {
-    access.fetchResult(
-        request,
-        new Append(new RestrictionAddition(request.getCaller().toString(), restrictions)),
+    String caller = request.getCaller().toString();
+    Consumer<DispatchReply.CommandResult> resultHandler =
         result -> {
           if (result instanceof Rejected rejected) {
             rejectionHandler.accept(rejected);
           } else {
-            request.sendJson(200, formatAddition(answer, restrictions, (RestrictionsAdded) result));
+            runOnWorker(
+                    request,
+                    () ->
+                        (formatAddition(answer, restrictions, (RestrictionsAdded) result) + "\n")
+                            .getBytes(StandardCharsets.UTF_8))
+                .onSuccess(body -> request.sendBytes(200, "application/json", body))
+                .onFailure(request.getRouting()::fail);
           }
-        });
+        };
+    runOnWorker(
+            request,
+            () -> RestrictionParts.divideAddition(new RestrictionAddition(caller, restrictions)))
+        .onSuccess(
+            entry ->
+                request.resume(() -> access.fetchResult(request, new Append(entry), resultHandler)))
+        .onFailure(request.getRouting()::fail);
   }
 
   private void handleEnd(ApiRequest request) {
@@ -192,7 +206,8 @@ public final class RestrictionRoutes {
             .getTexts("restriction_ids");
     access.fetchResult(
         request,
-        new Append(new RestrictionEnd(request.getCaller().toString(), ids)),
+        new Append(
+            RestrictionParts.divideEnd(new RestrictionEnd(request.getCaller().toString(), ids))),
         result -> {
           if (result instanceof Rejected rejected) {
             reportRejection(request, rejected);

@@ -12,13 +12,16 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Validates and answers the commands that add and end restrictions. Each may be repeated. */
@@ -26,45 +29,114 @@ public final class RestrictionCommands {
   /** About 500,000 opt-outs of single batteries, and part of the snapshot's spare room. */
   private static final long MAX_BYTE_COUNT = 64_000_000;
 
-  private static final long GUARANTEE_POLL_NANOS = 10_000_000;
+  /** The pause between two steps of a large request. */
+  public static final long STEP_DELAY_NANOS = 2_000_000;
+
+  private static final int LOOKUPS_PER_STEP = 2_000;
+  private static final long POLL_INTERVAL_NANOS = 10_000_000;
 
   private final LeaderLog log;
   private final DispatchState state;
   private final BiConsumer<DispatchEntry, Runnable> appender;
 
-  /** {@code appender} runs its task once the entry is applied, and no other command before. */
+  private final Consumer<Runnable> pauser;
+
+  /** What the examination of a request's parts has found so far. */
+  private static final class Examination {
+    private final SequencedSet<String> ids = new LinkedHashSet<>();
+    private final List<BatteryError> errors = new ArrayList<>();
+    private final List<byte[]> neededPayloads = new ArrayList<>();
+    private int addedCount;
+    private long addedByteCount;
+    private boolean isGuaranteed = true;
+  }
+
+  /** The guarantees that have been looked up for an answer. */
+  private static final class Guarantees {
+    private final LongArrayList timesMillis = new LongArrayList();
+    private long additionIndex;
+    private long guaranteeIndex;
+  }
+
+  /**
+   * {@code appender} runs its task once the entry is applied, and {@code pauser} after {@link
+   * #STEP_DELAY_NANOS}. No other command runs before.
+   */
   public RestrictionCommands(
-      LeaderLog log, DispatchState state, BiConsumer<DispatchEntry, Runnable> appender) {
+      LeaderLog log,
+      DispatchState state,
+      BiConsumer<DispatchEntry, Runnable> appender,
+      Consumer<Runnable> pauser) {
     this.log = log;
     this.state = state;
     this.appender = appender;
+    this.pauser = pauser;
   }
 
-  /** Journals the restrictions that are new, or none if one is invalid. */
-  public void addRestrictions(RestrictionAddition request, Consumer<DispatchReply> responder) {
-    RestrictionLedger ledger = state.getRestrictions();
+  /**
+   * Ends the restrictions, or adds those that are new. It changes none if one is invalid. Each part
+   * is examined in its own task.
+   */
+  public void changeRestrictions(RestrictionParts request, Consumer<DispatchReply> responder) {
+    examinePart(request, 0, new Examination(), responder);
+  }
+
+  private void examinePart(
+      RestrictionParts request, int index, Examination result, Consumer<DispatchReply> responder) {
+    DispatchEntry part = request.decodePart(index);
+    if (part instanceof RestrictionEnd end) {
+      end.restrictionIds().stream()
+          .filter(id -> state.getRestrictions().findRestriction(id).isEmpty())
+          .forEach(
+              id ->
+                  result.errors.add(
+                      new BatteryError(id, "no restriction has this restriction_id")));
+      result.neededPayloads.add(request.payloads().get(index));
+    } else {
+      examineAddition((RestrictionAddition) part, result);
+    }
+    if (index + 1 < request.payloads().size()) {
+      pauser.accept(() -> examinePart(request, index + 1, result, responder));
+    } else if (request.isEnd()) {
+      finishEnd(result, responder);
+    } else {
+      finishAddition(result, responder);
+    }
+  }
+
+  private void examineAddition(RestrictionAddition part, Examination result) {
     long timeMillis = log.getTimeMillis();
     List<Restriction> added = new ArrayList<>();
-    List<BatteryError> errors = new ArrayList<>();
-    Set<String> ids = new LinkedHashSet<>();
-    long byteCount = ledger.getByteCount();
-    for (Restriction restriction : request.restrictions()) {
+    for (Restriction restriction : part.restrictions()) {
       String id = restriction.restrictionId();
-      Optional<StoredRestriction> stored = ledger.findRestriction(id);
-      if (!ids.add(id)) {
-        errors.add(new BatteryError(id, "restriction_id must be unique"));
-      } else if (stored.filter(earlier -> earlier.isRepeatedBy(restriction)).isEmpty()) {
+      Optional<StoredRestriction> stored = state.getRestrictions().findRestriction(id);
+      if (!result.ids.add(id)) {
+        result.errors.add(new BatteryError(id, "restriction_id must be unique"));
+      } else if (stored.filter(earlier -> earlier.isRepeatedBy(restriction)).isPresent()) {
+        result.isGuaranteed &= stored.get().isGuaranteed();
+      } else {
         findError(restriction, stored, timeMillis)
-            .ifPresent(detail -> errors.add(new BatteryError(id, detail)));
+            .ifPresent(detail -> result.errors.add(new BatteryError(id, detail)));
         added.add(restriction);
-        byteCount += RestrictionLedger.computeByteCount(request.caller(), restriction);
+        result.addedByteCount += RestrictionLedger.computeByteCount(part.caller(), restriction);
       }
     }
-    if (!errors.isEmpty()) {
+    if (!added.isEmpty()) {
+      result.addedCount += added.size();
+      result.neededPayloads.add(new RestrictionAddition(part.caller(), added).encode());
+    }
+  }
+
+  private void finishAddition(Examination result, Consumer<DispatchReply> responder) {
+    long byteCount = state.getRestrictions().getByteCount() + result.addedByteCount;
+    Runnable answer = () -> answerAddition(result, new Guarantees(), responder);
+    if (!result.errors.isEmpty()) {
       responder.accept(
-          new Rejected(errors.size() + " of the restrictions are invalid; none was added", errors));
-    } else if (added.isEmpty()) {
-      awaitGuarantee(List.copyOf(ids), 0, responder);
+          new Rejected(
+              result.errors.size() + " of the restrictions are invalid; none was added",
+              result.errors));
+    } else if (result.addedCount == 0) {
+      pollGuarantee(result.isGuaranteed ? 0 : log.getAppliedIndex(), answer);
     } else if (byteCount > MAX_BYTE_COUNT) {
       responder.accept(
           new Rejected(
@@ -74,29 +146,32 @@ public final class RestrictionCommands {
                   + MAX_BYTE_COUNT,
               List.of()));
     } else {
-      appender.accept(
-          new RestrictionAddition(request.caller(), added),
-          () -> awaitGuarantee(List.copyOf(ids), added.size(), responder));
+      appendParts(
+          new RestrictionParts(/* isEnd= */ false, result.neededPayloads),
+          () -> pollGuarantee(log.getAppliedIndex(), answer));
     }
   }
 
-  /** Ends the restrictions, or none if one is unknown. */
-  public void endRestrictions(RestrictionEnd request, Consumer<DispatchReply> responder) {
-    List<BatteryError> errors =
-        request.restrictionIds().stream()
-            .filter(id -> state.getRestrictions().findRestriction(id).isEmpty())
-            .map(id -> new BatteryError(id, "no restriction has this restriction_id"))
-            .toList();
-    if (errors.isEmpty()) {
-      appender.accept(
-          request,
+  private void finishEnd(Examination result, Consumer<DispatchReply> responder) {
+    if (result.errors.isEmpty()) {
+      appendParts(
+          new RestrictionParts(/* isEnd= */ true, result.neededPayloads),
           () ->
               responder.accept(
                   new DispatchReply.Committed(log.getAppliedIndex(), Optional.empty())));
     } else {
       responder.accept(
-          new Rejected(errors.size() + " of the restrictions are unknown; none was ended", errors));
+          new Rejected(
+              result.errors.size() + " of the restrictions are unknown; none was ended",
+              result.errors));
     }
+  }
+
+  /** Runs {@code completion} once every part is applied. */
+  private void appendParts(RestrictionParts parts, Runnable completion) {
+    appender.accept(
+        parts.payloads().size() == 1 ? parts.decodePart(0) : parts,
+        () -> pollCondition(() -> !state.getRestrictions().hasPendingParts(), completion));
   }
 
   private Optional<String> findError(
@@ -126,48 +201,45 @@ public final class RestrictionCommands {
   }
 
   /** Guarantees are journaled in order, so the newest restriction's is the last. */
-  private void awaitGuarantee(List<String> ids, int addedCount, Consumer<DispatchReply> responder) {
-    long appliedIndex = log.getAppliedIndex();
-    if (ids.stream()
-        .flatMap(id -> state.getRestrictions().findRestriction(id).stream())
-        .allMatch(StoredRestriction::isGuaranteed)) {
-      responder.accept(createReply(ids, addedCount));
-    } else {
-      pollGuarantee(appliedIndex, () -> responder.accept(createReply(ids, addedCount)));
-    }
+  private void pollGuarantee(long index, Runnable task) {
+    pollCondition(() -> state.getRestrictions().isGuaranteedThrough(index), task);
   }
 
-  private void pollGuarantee(long index, Runnable task) {
-    if (state.getRestrictions().isGuaranteedThrough(index)) {
+  private void pollCondition(BooleanSupplier condition, Runnable task) {
+    if (condition.getAsBoolean()) {
       task.run();
     } else {
-      log.schedule(GUARANTEE_POLL_NANOS, () -> pollGuarantee(index, task));
+      log.schedule(POLL_INTERVAL_NANOS, () -> pollCondition(condition, task));
     }
   }
 
-  private RestrictionsAdded createReply(List<String> ids, int addedCount) {
-    long[] guaranteedMillis = new long[ids.size()];
-    long index = 0;
-    long guaranteeIndex = 0;
-    for (int i = 0; i < guaranteedMillis.length; i++) {
-      StoredRestriction stored = state.getRestrictions().findRestriction(ids.get(i)).orElse(null);
+  private void answerAddition(
+      Examination result, Guarantees found, Consumer<DispatchReply> responder) {
+    for (int i = 0; i < LOOKUPS_PER_STEP && !result.ids.isEmpty(); i++) {
+      StoredRestriction stored =
+          state.getRestrictions().findRestriction(result.ids.removeFirst()).orElse(null);
+      found.timesMillis.add(stored == null ? 0 : stored.guaranteedMillis());
       if (stored != null) {
-        guaranteedMillis[i] = stored.guaranteedMillis();
-        index = Math.max(index, stored.index());
-        guaranteeIndex = Math.max(guaranteeIndex, stored.guaranteeIndex());
+        found.additionIndex = Math.max(found.additionIndex, stored.index());
+        found.guaranteeIndex = Math.max(found.guaranteeIndex, stored.guaranteeIndex());
       }
+    }
+    if (!result.ids.isEmpty()) {
+      log.schedule(STEP_DELAY_NANOS, () -> answerAddition(result, found, responder));
+      return;
     }
     ScheduleChange change =
         state
             .getEvents()
-            .findStatus(guaranteeIndex)
+            .findStatus(found.guaranteeIndex)
             .map(DispatchReply.EventStatus::getChange)
             .orElse(ScheduleChange.NONE);
-    return new RestrictionsAdded(
-        index,
-        addedCount,
-        guaranteedMillis,
-        change.atRisk(),
-        state.createIdTable(change.streamInstructionIndexes()));
+    responder.accept(
+        new RestrictionsAdded(
+            found.additionIndex,
+            result.addedCount,
+            found.timesMillis.toLongArray(),
+            change.atRisk(),
+            state.createIdTable(change.streamInstructionIndexes())));
   }
 }

@@ -4,10 +4,12 @@ import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionGuarantee;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.ZoneShares;
 import com.rubicell.protocol.RecordCodec;
@@ -59,6 +61,9 @@ public final class RestrictionLedger {
   /** Derived on demand. It is not replicated state. */
   private final Map<Integer, RegionRestrictions> restrictionsByRegion = new TreeMap<>();
 
+  /** The parts that a leader must still append. */
+  private RestrictionParts pendingParts;
+
   private long byteCount;
   private long additionCount;
   private int reserveCount;
@@ -73,12 +78,17 @@ public final class RestrictionLedger {
     }
   }
 
-  public record Snapshot(List<StoredRestriction> restrictions, List<ZoneShares> shares) {
-    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
+  public record Snapshot(
+      List<StoredRestriction> restrictions,
+      List<ZoneShares> shares,
+      RestrictionParts pendingParts) {
+    public static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), new RestrictionParts(false, List.of()));
   }
 
   public RestrictionLedger(Fleet fleet, Snapshot snapshot) {
     this.fleet = fleet;
+    pendingParts = snapshot.pendingParts();
     snapshot.restrictions().stream()
         .sorted(Comparator.comparingLong(StoredRestriction::index))
         .forEach(this::addNode);
@@ -86,7 +96,8 @@ public final class RestrictionLedger {
   }
 
   public Snapshot captureSnapshot() {
-    return new Snapshot(streamRestrictions("").toList(), List.copyOf(sharesByZoneId.values()));
+    return new Snapshot(
+        streamRestrictions("").toList(), List.copyOf(sharesByZoneId.values()), pendingParts);
   }
 
   public boolean isEmpty() {
@@ -122,8 +133,33 @@ public final class RestrictionLedger {
     return nodeById.tailMap(afterId, false).values().stream().map(node -> node.stored);
   }
 
+  /** Returns nothing while parts are pending, so that they share one guarantee. */
   Optional<Long> findLastUnguaranteedIndex() {
-    return Optional.ofNullable(unguaranteedNodes.peekLast()).map(node -> node.stored.index());
+    return Optional.ofNullable(unguaranteedNodes.peekLast())
+        .filter(_ -> !hasPendingParts())
+        .map(node -> node.stored.index());
+  }
+
+  public boolean hasPendingParts() {
+    return !pendingParts.payloads().isEmpty();
+  }
+
+  public DispatchEntry decodeNextPart() {
+    return pendingParts.decodePart(0);
+  }
+
+  public void applyParts(RestrictionParts parts) {
+    pendingParts = parts;
+  }
+
+  /** Call it with the payload of each addition and end. */
+  public void removePendingPart(byte[] payload) {
+    pendingParts =
+        new RestrictionParts(
+            pendingParts.isEnd(),
+            pendingParts.payloads().stream()
+                .filter(part -> !Arrays.equals(part, payload))
+                .toList());
   }
 
   boolean isGuaranteedThrough(long index) {
@@ -211,7 +247,9 @@ public final class RestrictionLedger {
     return ended;
   }
 
-  /** Returns the restrictions that the entry has guaranteed. */
+  /**
+   * Returns the restrictions that the entry has guaranteed, in an order that differs by replica.
+   */
   public List<StoredRestriction> applyGuarantee(
       EntryHeader header, RestrictionGuarantee guarantee) {
     List<StoredRestriction> guaranteed = new ArrayList<>();
@@ -221,7 +259,6 @@ public final class RestrictionLedger {
       node.stored = node.stored.withGuarantee(header.index(), guarantee.guaranteedMillis());
       guaranteed.add(node.stored);
     }
-    guaranteed.sort(Comparator.comparing(StoredRestriction::getId));
     return guaranteed;
   }
 

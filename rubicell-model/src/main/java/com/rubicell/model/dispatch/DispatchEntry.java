@@ -73,6 +73,7 @@ public sealed interface DispatchEntry
         ZoneChange,
         RestrictionAddition,
         RestrictionEnd,
+        RestrictionParts,
         ZoneShares,
         RestrictionGuarantee,
         HouseholdChange,

@@ -68,6 +68,7 @@ public enum DispatchEntryType {
   HOUSEHOLD_CHANGE(74, HouseholdChange.class),
   RESTRICTION_ADDITION(75, RestrictionAddition.class),
   RESTRICTION_END(76, RestrictionEnd.class),
+  RESTRICTION_PARTS(97, RestrictionParts.class),
   ZONE_SHARES(77, ZoneShares.class),
   RESTRICTION_GUARANTEE(78, RestrictionGuarantee.class),
   IDENTITY_REVOCATION(80, IdentityRevocation.class),

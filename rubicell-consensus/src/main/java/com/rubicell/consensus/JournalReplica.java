@@ -272,6 +272,14 @@ public final class JournalReplica implements ReplicatedJournal {
   }
 
   @Override
+  public void runBeforeNextRound(long maxDelayNanos, Runnable task) {
+    Leadership leadership = findLeadership();
+    if (leadership != null) {
+      leadership.runBeforeNextRound(maxDelayNanos, task);
+    }
+  }
+
+  @Override
   public void readEntries(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
     state.environment.execute(
         () -> state.log.readEntries(firstIndex, state.log.getCommitIndex(), maxBytes, callback));

@@ -7,6 +7,7 @@ import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.Cancellable;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,8 @@ final class Leadership {
 
   private record Confirmation(long round, LongConsumer callback) {}
 
+  private record RoundTask(Runnable task, Cancellable timeout) {}
+
   private final ReplicaState state;
   private final Runnable commitListener;
   private final long term;
@@ -43,6 +46,7 @@ final class Leadership {
   private final boolean[] diskExhausted;
   private final boolean[] cannotLead;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private final ArrayDeque<RoundTask> roundTasks = new ArrayDeque<>();
   private long pushedIndex;
   private long round;
   private long roundNanos;
@@ -98,6 +102,8 @@ final class Leadership {
   void end() {
     ended = true;
     confirmations.clear();
+    roundTasks.forEach(task -> task.timeout().cancel());
+    roundTasks.clear();
   }
 
   EntryHeader appendEntry(int type, long period, long timeMillis, byte[] payload) {
@@ -222,8 +228,20 @@ final class Leadership {
     }
   }
 
+  void runBeforeNextRound(long maxDelayNanos, Runnable task) {
+    roundTasks.add(
+        new RoundTask(task, state.environment.schedule(maxDelayNanos, this::startRound)));
+  }
+
   /** Sends a heartbeat that every follower answers. */
   void startRound() {
+    boolean wasScheduled = roundScheduled;
+    roundScheduled = true;
+    while (!roundTasks.isEmpty()) {
+      roundTasks.getFirst().timeout().cancel();
+      roundTasks.removeFirst().task().run();
+    }
+    roundScheduled = wasScheduled;
     round++;
     state.recordRound();
     roundNanos = state.getRunningNanos();

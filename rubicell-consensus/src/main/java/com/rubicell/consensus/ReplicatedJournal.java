@@ -67,6 +67,13 @@ public interface ReplicatedJournal {
   void confirmCommitIndex(LongConsumer callback);
 
   /**
+   * Runs {@code task} just before the next round of heartbeats, which starts within {@code
+   * maxDelayNanos}. The task's calls of {@link #confirmCommitIndex} then need no round of their
+   * own. It is dropped if this replica is not the leader, or stops being it first.
+   */
+  void runBeforeNextRound(long maxDelayNanos, Runnable task);
+
+  /**
    * Returns a monotonic time that follows every call of {@link #confirmCommitIndex} which succeeds
    * on the leader of an earlier term. One of this leader's voters took part in that confirmation,
    * and each vote states when its sender last did so.

@@ -8,7 +8,7 @@ import com.rubicell.dispatch.DispatchReplica;
  * none has to grow during a failover. See journal/leader-thread.md.
  */
 final class HeapReservation {
-  private static final int BYTES_PER_BATTERY = 800;
+  private static final int BYTES_PER_BATTERY = 550;
 
   private final SoftHeapLimit heapLimit;
   private final JournalReplica journal;

@@ -81,7 +81,7 @@ public final class SoftHeapLimit {
   private void setLimit(HotSpotDiagnosticMXBean hotSpot, long configuredBytes, long liveBytes) {
     long maxBytes = Runtime.getRuntime().maxMemory();
     // Growing would stall a new leader, so more frequent collections come first.
-    long neededBytes = 3 * liveBytes <= 2 * reservedBytes ? reservedBytes : 2 * liveBytes;
+    long neededBytes = 5 * liveBytes <= 4 * reservedBytes ? reservedBytes : 2 * liveBytes;
     long requestedBytes = Math.max(configuredBytes, neededBytes);
     long targetBytes = computeResidentBytes(requestedBytes);
     if (reservedBytes > 0 && needsTouching(targetBytes)) {

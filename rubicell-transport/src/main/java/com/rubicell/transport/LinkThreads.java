@@ -56,6 +56,9 @@ final class LinkThreads {
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private final Runnable timeSlice = this::runTimeSlice;
 
+    /** Used only on the node thread. */
+    private boolean hasNewSends;
+
     Worker(EventLoop eventLoop, PeerLinks links) {
       this.eventLoop = eventLoop;
       this.links = links;
@@ -63,6 +66,14 @@ final class LinkThreads {
 
     void addSend(Lane lane, Send send) {
       (lane == Lane.BULK ? bulkSends : controlSends).add(send);
+      hasNewSends = true;
+    }
+
+    void wakeIfNeeded() {
+      if (!hasNewSends) {
+        return;
+      }
+      hasNewSends = false;
       if (isScheduled.compareAndSet(false, true)) {
         try {
           eventLoop.execute(timeSlice);
@@ -172,6 +183,13 @@ final class LinkThreads {
       return;
     }
     worker.addSend(lane, new Send(destination, builder));
+  }
+
+  /** Starts the messages of {@link #send}, with one wake-up of each thread. */
+  void flushSends() {
+    for (Worker worker : workers) {
+      worker.wakeIfNeeded();
+    }
   }
 
   private void receiveMessage(Runnable handlerCall) {

@@ -9,12 +9,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Passes the messages of the {@link LinkThreads} to the node thread. The first message wakes that
- * thread. While more follow it polls instead, because a wake-up costs more than most handlers.
+ * Passes the messages of the {@link LinkThreads}, and the results of the worker, to the node
+ * thread. The first message wakes that thread. While more follow it polls instead, because a
+ * wake-up costs more than most handlers.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // taskRunner handles a task's failure.
 final class ReceiveQueue {
-  private static final long POLL_INTERVAL_MICROS = 500;
+  private static final long POLL_INTERVAL_MICROS = 1_000;
 
   /** After this many, the replicas' and api nodes' sockets are read first. */
   private static final int MAX_TASKS_PER_POLL = 512;
@@ -38,6 +39,12 @@ final class ReceiveQueue {
     if (taskCount.get() >= LinkThreads.MAX_QUEUED_MESSAGE_COUNT) {
       return false;
     }
+    addTask(task);
+    return true;
+  }
+
+  /** As {@link #offerTask}, for a source whose tasks are bounded and must not be dropped. */
+  void addTask(Runnable task) {
     tasks.add(task);
     if (taskCount.getAndIncrement() == 0) {
       try {
@@ -46,20 +53,26 @@ final class ReceiveQueue {
         // The node is stopping.
       }
     }
-    return true;
   }
 
   private void pollTasks() {
     int waitingCount = taskCount.addAndGet(-finishedCount);
     finishedCount = Math.min(waitingCount, MAX_TASKS_PER_POLL);
-    for (int i = 0; i < finishedCount; i++) {
-      taskRunner.accept(tasks.remove());
+    if (finishedCount > 0) {
+      taskRunner.accept(this::runPolledTasks);
     }
     if (waitingCount > 0 && !nodeThread.isShuttingDown()) {
       nodeThread.schedule(
           this::pollTasks,
           waitingCount > finishedCount ? 0 : POLL_INTERVAL_MICROS,
           TimeUnit.MICROSECONDS);
+    }
+  }
+
+  /** They are one task, so that they share their flushes and wake-ups. */
+  private void runPolledTasks() {
+    for (int i = 0; i < finishedCount; i++) {
+      tasks.remove().run();
     }
   }
 }

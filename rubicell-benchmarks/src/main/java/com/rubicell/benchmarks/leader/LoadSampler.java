@@ -32,7 +32,8 @@ final class LoadSampler {
           "C2",
           "compiler");
 
-  private record Sample(Map<String, Long> valueByGroup, long maxTaskMillis) {}
+  private record Sample(
+      Map<String, Long> valueByGroup, long maxTaskMillis, long residentMegabytes) {}
 
   private final LocalCluster cluster;
   private final Map<String, Long> previousTotalByKey = new TreeMap<>();
@@ -69,7 +70,7 @@ final class LoadSampler {
             .getReport(leader)
             .at("/node_thread/max_task_ms")
             .asLong();
-    samples.add(new Sample(millisByGroup, maxTaskMillis));
+    samples.add(new Sample(millisByGroup, maxTaskMillis, residentMegabytes));
     return String.format(
         Locale.ROOT,
         "leader=%s %s max_task_ms=%d rss_mb=%d",
@@ -90,14 +91,17 @@ final class LoadSampler {
                 .orElse(0);
     return String.format(
         Locale.ROOT,
-        "busy_percent=%.0f max_task_ms=%d node_wait=%.0f links=%.0f worker=%.0f followers=%.0f packets=%.0f",
+        "busy_percent=%.0f max_task_ms=%d node_wait=%.0f links=%.0f worker=%.0f compiler=%.0f gc=%.0f followers=%.0f packets=%.0f rss_mb=%d",
         mean.applyAsDouble("node") / 10,
         selected.stream().mapToLong(Sample::maxTaskMillis).max().orElse(0),
         mean.applyAsDouble("node_wait"),
         mean.applyAsDouble("links"),
         mean.applyAsDouble("worker"),
+        mean.applyAsDouble("compiler"),
+        mean.applyAsDouble("gc"),
         mean.applyAsDouble("followers"),
-        mean.applyAsDouble("packets"));
+        mean.applyAsDouble("packets"),
+        selected.getLast().residentMegabytes());
   }
 
   private void addThread(Path task, boolean isLeader, Map<String, Long> millisByGroup) {

@@ -267,8 +267,11 @@ final class SetpointColumn {
   /** Returns a bit for each of the 64 values from {@code first} that is not 0, without a branch. */
   static long findNonZeroBits(int[] values, int first) {
     long bits = 0;
-    for (int i = Math.min(values.length, first + Long.SIZE) - 1; i >= first; i--) {
-      bits = (bits << 1) | ((values[i] | -values[i]) >>> 31);
+    int count = Math.min(values.length - first, Long.SIZE);
+    // A descending loop fails the compiled code's check of its limit, which discards that code.
+    for (int bit = 0; bit < count; bit++) {
+      int value = values[first + bit];
+      bits |= (long) ((value | -value) >>> 31) << bit;
     }
     return bits;
   }

@@ -4,6 +4,7 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -86,6 +87,11 @@ public final class SplitWarmUp {
           0,
           timeMillis);
     }
+    // The link threads select each gateway's setpoints like this.
+    int[] offsets =
+        random.ints(random.nextInt(1, BATTERIES_PER_REGION), 0, BATTERIES_PER_REGION).toArray();
+    var _ =
+        IntColumn.createSelector(split.columns().getFirst()).encodeSubset(offsets, offsets.length);
     var level = new Profile(timeMillis, total.offsetsMillis(), split.levelWatts());
     splitter.splitLevel(
         new Schedule.Level(regionIndex, 1, 0, level, level.getSpan(), 0),

@@ -77,6 +77,13 @@ public final class JvmOptions {
           "-Xms64m",
           "-Xmx12g");
 
+  /**
+   * A follower runs the leader's code only in its warm-up. The JVM would drop that code from the
+   * compiler's queue after 50 ms, and from the code cache later. See journal/leader-thread.md.
+   */
+  private static final List<String> STANDBY_CODE_OPTIONS =
+      List.of("-XX:TieredCompileTaskTimeout=600000", "-XX:-UseCodeCacheFlushing");
+
   private JvmOptions() {}
 
   /**
@@ -149,6 +156,7 @@ public final class JvmOptions {
       options.addAll(NO_SPECULATION_OPTIONS);
     }
     if (role == NodeRole.DISPATCH && !sharesFewCores) {
+      options.addAll(STANDBY_CODE_OPTIONS);
 
       // One arena of 64 MiB, which is resident from the start. The default allocator would get new
       // memory for the first large messages of a failover; see journal/failover.md.

@@ -246,7 +246,7 @@ final class RestrictionTest {
   @Test
   void addsALargeRequestInPartsBetweenWhichInstructionsPass() {
     requireAdded(createManyLimits(1).getFirst());
-    var addition = new RestrictionAddition(CALLER, createManyLimits(2_501));
+    var addition = new RestrictionAddition(CALLER, createManyLimits(5_501));
     var result =
         fixture.startCommand(fixture.client, new Append(RestrictionParts.divideAddition(addition)));
     waitForAdditions(2);
@@ -255,14 +255,14 @@ final class RestrictionTest {
 
     var answer = (RestrictionsAdded) fixture.awaitResult(result).orElseThrow();
 
-    assertEquals(2_500, answer.addedCount());
-    assertEquals(2_501, Arrays.stream(answer.guaranteedMillis()).filter(time -> time > 0).count());
+    assertEquals(5_500, answer.addedCount());
+    assertEquals(5_501, Arrays.stream(answer.guaranteedMillis()).filter(time -> time > 0).count());
     assertEquals(
-        List.of(1, 999, 1_000, 501),
+        List.of(1, 999, 1_000, 1_000, 1_000, 1_000, 501),
         listAdditions().stream().map(part -> part.restrictions().size()).toList());
     assertTrue(instructionIndex < answer.index());
     var event = (DispatchEvent.RestrictionsChanged) fixture.listEvents().getLast().event();
-    assertEquals(2_500, event.restrictionCount());
+    assertEquals(5_500, event.restrictionCount());
     assertEquals(
         addition.restrictions().stream()
             .skip(1)
@@ -334,7 +334,8 @@ final class RestrictionTest {
     for (int millis = 0; millis < 1_000 && listAdditions().size() < count; millis++) {
       fixture.runForMillis(1);
     }
-    assertEquals(count, listAdditions().size());
+    // Reading the journal takes time, in which another part may follow.
+    assertTrue(List.of(count, count + 1).contains(listAdditions().size()));
   }
 
   private List<RestrictionAddition> listAdditions() {

@@ -13,6 +13,7 @@ from errors import UsageError, VerificationError, format_value, prefix_errors, r
 
 MAX_TRUST_FILE_BYTES = MEBIBYTE
 MAX_SIGNATURE_COUNT = 64
+FILE_FIELDS = ("cluster", "threshold", "threshold-from")
 KEY_PREFIX = bytes.fromhex("302a300506032b6570032100")
 
 
@@ -76,6 +77,7 @@ class TrustFile:
     cluster_id: str
     threshold: int
     keys: list[TrustedKey]
+    later_thresholds: tuple[tuple[int, int], ...] = ()  # By first seal; both ascend.
 
     def require_quorum(self, message: bytes, seal_number: int, signatures: Callable[[TrustedKey], set[bytes]]) -> None:
         """Check that `threshold` settlers signed `message`. `signatures` gives the candidates for a key."""
@@ -86,9 +88,10 @@ class TrustFile:
             and key.first_seal <= seal_number <= key.last_seal
             and any(is_valid_signature(key.public_key, message, signature) for signature in signatures(key))
         }
+        threshold = max((count for seal, count in self.later_thresholds if seal <= seal_number), default=self.threshold)
         require(
-            len(signers) >= self.threshold,
-            f"expected valid signatures of {self.threshold} distinct settlers for seal {seal_number}, "
+            len(signers) >= threshold,
+            f"expected valid signatures of {threshold} distinct settlers for seal {seal_number}, "
             f"but found {len(signers)} {sorted(signers)}",
         )
 
@@ -127,13 +130,19 @@ def parse_trust_file(content: bytes) -> TrustFile:
             elif line and not line.startswith("#"):
                 name, separator, value = map(str.strip, line.partition(":"))
                 require(
-                    separator and name in ("cluster", "threshold", "signer", "first-seal", "last-seal"),
+                    separator and name in (*FILE_FIELDS, "signer", "first-seal", "last-seal"),
                     f"unknown name {format_value(name)}",
                 )
-                attributes = file_attributes if name in ("cluster", "threshold") else key_attributes
+                attributes = file_attributes if name in FILE_FIELDS else key_attributes
                 require(name not in attributes, f"{name} is repeated")
                 attributes[name] = value
     require(block_lines is None and not key_attributes, "the last key is incomplete")
     require(file_attributes.get("cluster"), "cluster is missing")
     threshold = check_range("threshold", parse_decimal("threshold", file_attributes.get("threshold")), 1, len(keys))
-    return TrustFile(file_attributes["cluster"], threshold, keys)
+    steps = [(-1, threshold)]
+    for step in re.split(" +", file_attributes["threshold-from"]) if "threshold-from" in file_attributes else []:
+        seal_text, _, count_text = step.partition(":")
+        seal = check_range("threshold-from", parse_decimal("threshold-from", seal_text), steps[-1][0] + 1, 2**63 - 1)
+        count = check_range("threshold-from", parse_decimal("threshold-from", count_text), steps[-1][1] + 1, len(keys))
+        steps.append((seal, count))
+    return TrustFile(file_attributes["cluster"], threshold, keys, tuple(steps[1:]))

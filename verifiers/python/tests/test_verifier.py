@@ -79,6 +79,16 @@ class SpecificationVectorsTest(unittest.TestCase):
         for attributes in (b"first-seal: 3\n", b"last-seal: 1\n"):
             self.assertRaisesRegex(VerificationError, "but found 1", read_checkpoint, attributes)
 
+    def test_applies_a_later_threshold_from_its_first_seal(self) -> None:
+        def read_checkpoint(steps: bytes) -> Checkpoint:
+            trust = parse_trust_file(b"threshold-from: " + steps + b"\n" + self.trust_content)
+            return read_signed_checkpoint(self.checkpoint_content, trust)
+
+        self.assertEqual(7, read_checkpoint(b"3:3").size)
+        for steps in (b"2:3", b"8:2", b"8:9", b"8:3 8:3", b"8", b""):
+            with self.subTest(steps), self.assertRaises(VerificationError):
+                read_checkpoint(steps)
+
     def test_reads_a_trust_file_saved_on_windows(self) -> None:
         self.assertEqual(self.trust, parse_trust_file(b"\xef\xbb\xbf" + self.trust_content.replace(b"\n", b" \r\n")))
 

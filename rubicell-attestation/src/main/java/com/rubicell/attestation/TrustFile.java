@@ -1,5 +1,9 @@
 package com.rubicell.attestation;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,14 +16,23 @@ import java.util.function.Predicate;
  * or in the journal but not here counts for nothing.
  *
  * @param threshold the number of distinct settlers that must sign a statement or checkpoint
+ * @param thresholdsByFirstSeal the higher thresholds that followed the addition of settlers
  */
-public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) {
+public record TrustFile(String clusterId, int threshold, SortedMap<Long, Integer> thresholdsByFirstSeal, List<TrustedKey> keys) {
   public static final String FILE_NAME = "trusted-keys.pem";
 
   public TrustFile {
     keys = List.copyOf(keys);
     if (threshold < 1) {
       throw new AttestationException("threshold must be at least 1, but was " + threshold);
+    }
+    thresholdsByFirstSeal = Collections.unmodifiableSortedMap(new TreeMap<>(thresholdsByFirstSeal));
+    int previousThreshold = threshold;
+    for (int laterThreshold : thresholdsByFirstSeal.values()) {
+      if (laterThreshold <= previousThreshold) {
+        throw new AttestationException("threshold-from must rise above " + previousThreshold + ", but has " + laterThreshold);
+      }
+      previousThreshold = laterThreshold;
     }
     // One signature would count twice if two signers shared a key.
     var signerByKey = new LinkedHashMap<VerificationKey, NodeId>();
@@ -32,6 +45,28 @@ public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) 
     }
   }
 
+  public TrustFile(String clusterId, int threshold, List<TrustedKey> keys) {
+    this(clusterId, threshold, Collections.emptySortedMap(), keys);
+  }
+
+  public int getThreshold(long sealNumber) {
+    return thresholdsByFirstSeal.entrySet().stream()
+        .filter(step -> step.getKey() <= sealNumber)
+        .mapToInt(Map.Entry::getValue)
+        .max()
+        .orElse(threshold);
+  }
+
+  public TrustFile raiseThreshold(long firstSeal, int newThreshold) {
+    var steps = new TreeMap<>(thresholdsByFirstSeal.headMap(firstSeal));
+    steps.put(firstSeal, newThreshold);
+    return new TrustFile(clusterId, threshold, steps, keys);
+  }
+
+  public TrustFile withKeys(List<TrustedKey> newKeys) {
+    return new TrustFile(clusterId, threshold, thresholdsByFirstSeal, newKeys);
+  }
+
   public static TrustFile parse(String text) {
     return new TrustFileParser().parseText(text);
   }
@@ -39,6 +74,11 @@ public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) 
   /** Returns the text that {@link #parse} reads. */
   public String format() {
     var text = new StringBuilder("cluster: " + clusterId + "\nthreshold: " + threshold + "\n");
+    if (!thresholdsByFirstSeal.isEmpty()) {
+      text.append("threshold-from:");
+      thresholdsByFirstSeal.forEach((seal, count) -> text.append(' ').append(seal).append(':').append(count));
+      text.append('\n');
+    }
     for (TrustedKey key : keys) {
       text.append("\nsigner: ").append(key.signer()).append('\n');
       if (key.firstSeal() != 0) {
@@ -67,11 +107,11 @@ public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) 
       }
     }
     rotatedKeys.add(new TrustedKey(signer, newKey, firstSeal, TrustedKey.UNBOUNDED));
-    return new TrustFile(clusterId, threshold, rotatedKeys);
+    return withKeys(rotatedKeys);
   }
 
   /**
-   * Throws unless {@code threshold} distinct settlers have a key that satisfies {@code hasSigned}.
+   * Throws unless {@link #getThreshold} distinct settlers have a key that satisfies {@code hasSigned}.
    */
   void requireQuorum(long sealNumber, Predicate<TrustedKey> hasSigned) {
     var signers = new TreeSet<NodeId>();
@@ -80,11 +120,9 @@ public record TrustFile(String clusterId, int threshold, List<TrustedKey> keys) 
         signers.add(key.signer());
       }
     }
-    if (signers.size() < threshold) {
+    if (signers.size() < getThreshold(sealNumber)) {
       throw new AttestationException(
-          "expected valid signatures of "
-              + threshold
-              + " distinct settlers trusted for seal "
+          "expected valid signatures of " + getThreshold(sealNumber) + " distinct settlers trusted for seal "
               + sealNumber
               + ", but found "
               + signers.size()

@@ -1,5 +1,6 @@
 package com.rubicell.attestation;
 
+import java.util.SortedMap;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.TreeMap;
 
 /** Parses one trust file: {@code name: value} lines, each group followed by its PEM block. */
 final class TrustFileParser {
-  private static final List<String> FILE_FIELDS = List.of("cluster", "threshold");
+  private static final List<String> FILE_FIELDS = List.of("cluster", "threshold", "threshold-from");
   private static final List<String> KEY_FIELDS = List.of("signer", "first-seal", "last-seal");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -34,12 +35,31 @@ final class TrustFileParser {
       throw new AttestationException("the last signer has no complete PUBLIC KEY block");
     }
     String clusterId = requireField(fileFields, "cluster");
-    long threshold = TextEncodings.parseDecimal("threshold", requireField(fileFields, "threshold"));
+    return new TrustFile(clusterId, parseThreshold(requireField(fileFields, "threshold")), parseLaterThresholds(), keys);
+  }
+
+  private int parseThreshold(String text) {
+    long threshold = TextEncodings.parseDecimal("threshold", text);
     if (threshold > keys.size()) {
       throw new AttestationException(
           "threshold " + threshold + " exceeds the number of keys, " + keys.size());
     }
-    return new TrustFile(clusterId, (int) threshold, keys);
+    return (int) threshold;
+  }
+
+  private SortedMap<Long, Integer> parseLaterThresholds() {
+    var thresholds = new TreeMap<Long, Integer>();
+    String text = fileFields.get("threshold-from");
+    for (String step : text == null ? new String[0] : text.split(" +", -1)) {
+      String[] parts = step.split(":", -1);
+      long firstSeal = TextEncodings.parseDecimal("threshold-from", parts[0]);
+      if (parts.length != 2 || thresholds.ceilingKey(firstSeal) != null) {
+        throw new AttestationException(
+            "threshold-from must be SEAL:THRESHOLD pairs with ascending seals, but was " + TextEncodings.quoteText(step));
+      }
+      thresholds.put(firstSeal, parseThreshold(parts[1]));
+    }
+    return thresholds;
   }
 
   private void parseLine(String line) {

@@ -1,5 +1,6 @@
 package com.rubicell.attestation;
 
+import com.rubicell.protocol.NodeId;
 import static com.rubicell.attestation.TestKeys.SETTLER_0;
 import static com.rubicell.attestation.TestKeys.TRUST_FILE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -34,6 +35,29 @@ class TrustFileTest {
       })
   void namesTheCauseOfAnError(String original, String replacement, String expectedMessage) {
     assertRejected(TRUST_FILE.format().replace(original, replacement), expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "9:2 | must rise above 2",
+        "9:4 | threshold 4 exceeds",
+        "9:3 9:3 | ascending seals",
+        "9 | SEAL:THRESHOLD pairs",
+        "'' | threshold-from must be a non-negative decimal integer"
+      })
+  void rejectsAnInvalidLaterThreshold(String value, String expectedMessage) {
+    assertRejected("threshold-from: " + value + "\n" + TRUST_FILE.format(), expectedMessage);
+  }
+
+  @Test
+  void appliesALaterThresholdFromItsFirstSeal() {
+    TrustFile raised = TrustFile.parse(TRUST_FILE.raiseThreshold(9, 3).format());
+
+    raised.requireQuorum(8, key -> true);
+    assertThrows(AttestationException.class, () -> raised.requireQuorum(9, key -> true));
+    assertEquals(3, raised.rotateKey(NodeId.parse("settler-0"), SETTLER_0.getVerificationKey(), 12).getThreshold(12));
   }
 
   @Test

@@ -48,7 +48,7 @@ record WitnessClient(Cosigner witness) {
         }
       }
     }
-    if (cosignedNotes.size() >= trustFile.threshold()) {
+    if (cosignedNotes.size() >= trustFile.getThreshold(checkpoint.sealNumber())) {
       StateDirectory.replaceFile(sealFile, String.join("", cosignedNotes).getBytes(UTF_8));
     } else if (!errors.isEmpty()) {
       throw new IOException("--witness " + witness.url() + ": " + String.join("; ", errors));

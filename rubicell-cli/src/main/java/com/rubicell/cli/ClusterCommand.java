@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.node.cluster.SettlerAddition;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.Topology;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Parameters;
       ClusterInitCommand.class,
       ClusterCommand.Update.class,
       ClusterCommand.AddShard.class,
+ ClusterCommand.AddSettler.class,
       ClusterRebalanceCommand.class,
       ClusterCommand.Up.class,
       ClusterStatusCommand.class,
@@ -68,9 +70,9 @@ public final class ClusterCommand {
       ConfigurationChecks.checkUpdate(directory);
       JournalChanges.requireVotersKept(directory);
       var changes = JournalChanges.computeChanges(directory, () -> fetchShardCount(directory));
-      printWarnings(directory);
-      changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
-      for (NodeId node : ClusterInitializer.writeHostFiles(directory, changes.unusedReplicas())) {
+      long firstSettlerSeal = SettlerAddition.prepareUpdate(directory);
+ printWarnings(directory); changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      for (NodeId node : ClusterInitializer.writeHostFiles(directory, changes.unusedReplicas(), firstSettlerSeal)) {
         System.out.println("Created " + directory.getNodeDirectory(node));
       }
       System.out.println(
@@ -188,6 +190,27 @@ public final class ClusterCommand {
         throw new IOException(
             "shard " + shard + " has no leader; wait until " + replicas + " are ready");
       }
+    }
+  }
+
+  @Command(
+      name = "add-settler",
+      description = "Complete the addition of a settler: require a majority of all settlers in the trust file.")
+  static final class AddSettler implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterDirectory directory = cluster.open();
+      System.out.println(
+          "New statements need "
+              + SettlerAddition.completeAddition(directory).getThreshold(Long.MAX_VALUE)
+              + " of the "
+              + directory.configuration().getSettings().settlerCount()
+              + " settlers. Give "
+              + directory.getTrustFile()
+              + " to the auditors, and copy it to the settlers' hosts.");
+      return 0;
     }
   }
 

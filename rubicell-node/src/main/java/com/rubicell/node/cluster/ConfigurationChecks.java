@@ -65,6 +65,12 @@ public final class ConfigurationChecks {
     ClusterConfiguration previous =
         directory.findAppliedConfiguration().orElse(directory.configuration());
     requireWholeShards(directory.configuration(), getLastShard(previous.getTopology()) + 1);
+    int previousCount = previous.getSettings().settlerCount();
+    int settlerCount = directory.configuration().getSettings().settlerCount();
+    if (settlerCount != previousCount && settlerCount != previousCount + 1) {
+      throw new ConfigurationException(
+          "the number of settlers can only grow, by one at a time, so it must be " + previousCount + " or " + (previousCount + 1) + ", but was " + settlerCount);
+    }
     Map<String, Object> previousValues = listFixedSettings(previous);
     listFixedSettings(directory.configuration())
         .forEach(
@@ -122,8 +128,7 @@ public final class ConfigurationChecks {
                 "cluster.period_s", settings.periodSeconds(),
                 "cluster.close_grace_s", settings.closeGraceSeconds(),
                 "cluster.assessment_window_s", settings.assessmentWindowSeconds(),
-                "cluster.settlement_start", settings.settlementStartSecond(),
-                "the number of settlers", settings.settlerCount()));
+                "cluster.settlement_start", settings.settlementStartSecond()));
     values.put("cluster.epoch_first_seals", configuration.getEpochFirstSeals());
     return values;
   }

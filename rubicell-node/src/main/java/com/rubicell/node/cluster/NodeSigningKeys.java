@@ -23,13 +23,21 @@ public final class NodeSigningKeys {
   private static final String NEXT_KEY_FILE = "signing-key-next.pem";
 
   private final ClusterDirectory cluster;
-  private final List<TrustedKey> trustedKeys = new ArrayList<>();
+  private final long firstSettlerSeal;
+ private TrustFile trustFile;
 
   public NodeSigningKeys(ClusterDirectory cluster) throws IOException {
+    this(cluster, 0);
+  }
+
+  /** The key of a new settler is trusted from {@code firstSettlerSeal}. */
+  NodeSigningKeys(ClusterDirectory cluster, long firstSettlerSeal) throws IOException {
     this.cluster = cluster;
-    if (Files.exists(cluster.getTrustFile())) {
-      trustedKeys.addAll(TrustFile.parse(Files.readString(cluster.getTrustFile())).keys());
-    }
+    this.firstSettlerSeal = firstSettlerSeal;
+    ClusterSettings settings = cluster.configuration().getSettings();
+    trustFile = Files.exists(cluster.getTrustFile())
+        ? TrustFile.parse(Files.readString(cluster.getTrustFile()))
+        : new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, List.of());
   }
 
   /**
@@ -39,7 +47,7 @@ public final class NodeSigningKeys {
    */
   void writeKeys(NodeId node, List<Path> formerDirectories) throws IOException {
     List<TrustedKey> nodeKeys =
-        trustedKeys.stream().filter(key -> key.signer().equals(node)).toList();
+        trustFile.keys().stream().filter(key -> key.signer().equals(node)).toList();
     Path outputDirectory = cluster.getNodeDirectory(node);
     if (!nodeKeys.isEmpty()) {
       var missingKeys = new HashSet<>(nodeKeys.stream().map(TrustedKey::key).toList());
@@ -77,7 +85,7 @@ public final class NodeSigningKeys {
     SigningKey key =
         KeyDirectory.readSigningKeys(cluster.getNodeDirectory(node)).get(NEXT_KEY_FILE);
     if (key == null
-        || !trustedKeys.contains(TrustedKey.createUnbounded(node, key.getVerificationKey()))) {
+        || !trustFile.keys().contains(TrustedKey.createUnbounded(node, key.getVerificationKey()))) {
       throw new IllegalArgumentException(
           node + " has no new key in the trust file; run the command without --activate first");
     }
@@ -88,9 +96,10 @@ public final class NodeSigningKeys {
   private void addKey(NodeId node, String fileName) throws IOException {
     SigningKey key = SigningKey.generate(new SecureRandom());
     PrivateFiles.write(cluster.getNodeDirectory(node).resolve(fileName), key.toPem());
-    trustedKeys.add(TrustedKey.createUnbounded(node, key.getVerificationKey()));
-    ClusterSettings settings = cluster.configuration().getSettings();
-    cluster.writeTrustFile(
-        new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, trustedKeys));
+    var keys = new ArrayList<>(trustFile.keys());
+    long firstSeal = node.role() == NodeRole.SETTLER ? firstSettlerSeal : 0;
+    keys.add(new TrustedKey(node, key.getVerificationKey(), firstSeal, TrustedKey.UNBOUNDED));
+    trustFile = trustFile.withKeys(keys);
+    cluster.writeTrustFile(trustFile);
   }
 }

@@ -41,7 +41,7 @@ public record KeyRing(NodeId settler, TrustFile trustFile, List<SigningKey> sign
       }
     }
     return new KeyRing(
-        settler, new TrustFile(trustFile.clusterId(), trustFile.threshold(), keys), signingKeys);
+        settler, trustFile.withKeys(keys), signingKeys);
   }
 
   Optional<TrustedKey> findSigner(long sealNumber, byte[] message, byte[] signature) {

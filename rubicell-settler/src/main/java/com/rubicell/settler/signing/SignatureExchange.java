@@ -127,7 +127,7 @@ public final class SignatureExchange {
             .proposal()
             .signatures()
             .forEach(signature -> addSignature(pending, signature, /* isReceived= */ true));
-        if (offer.proposal().signatures().size() >= getQuorumSize()) {
+        if (peers.contains(peer) && offer.proposal().signatures().size() >= getQuorumSize(pending)) {
           pending.peersWithQuorum().add(peer);
         }
       }
@@ -176,15 +176,16 @@ public final class SignatureExchange {
     keyRing
         .get()
         .findSigner(proposal.subject().sealNumber(), proposal.message(), signature)
-        .ifPresent(
-            key -> {
-              var verified = new VerifiedSignature(key, signature);
+        // A settler that was added since this one's start is no part of its majority.
+        .filter(key -> key.signer().index() <= peers.size())
+        .ifPresent( key -> { var verified = new VerifiedSignature(key, signature);
               pending.signatures().put(key.signer(), verified);
               if (isReceived) {
                 pending.receivedSignatures().put(key.signer(), verified);
               }
             });
-    if (pending.signatures().size() >= getQuorumSize()) {
+    // A peer that has not restarted since an addition publishes at the threshold.
+ if (pending.signatures().size() >= getThreshold(pending)) {
       pending.signedListener().run();
     }
   }
@@ -194,12 +195,16 @@ public final class SignatureExchange {
   }
 
   /** Two quorums must intersect, even if the trust file accepts fewer signatures. */
-  private int getQuorumSize() {
-    return Math.max(getMajoritySize(), keyRing.get().trustFile().threshold());
+  private int getQuorumSize(PendingProposal pending) {
+    return Math.max(getMajoritySize(), getThreshold(pending));
+  }
+
+  private int getThreshold(PendingProposal pending) {
+    return keyRing.get().trustFile().getThreshold(pending.proposal().subject().sealNumber());
   }
 
   private void completeIfQuorum(PendingProposal pending) {
-    if (pending.receivedSignatures().size() >= getQuorumSize()
+    if (pending.receivedSignatures().size() >= getQuorumSize(pending)
         && pending.peersWithQuorum().size() + 1 >= getMajoritySize()) {
       pendingProposals.remove(pending.proposal().subject());
       // Peers would otherwise get their own signatures back only with their next offer.

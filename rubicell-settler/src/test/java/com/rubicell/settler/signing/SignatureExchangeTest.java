@@ -74,6 +74,20 @@ class SignatureExchangeTest {
   }
 
   @Test
+  void countsNoSettlerThatWasAddedAfterItsStart() {
+    NodeId added = NodeId.of(NodeRole.SETTLER, 3);
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    trustFile = trustFile.rotateKey(added, key.getVerificationKey(), 0);
+    new SignatureExchange(simulation.startNode(added), NODES, () -> new KeyRing(added, trustFile, List.of(key)), settlers.get(2))
+        .submitProposal(CORRECT, () -> {}, _ -> {});
+
+    submitAndRun(0, CORRECT);
+    assertCompletionCounts(0, 0, 0);
+    submitAndRun(1, CORRECT);
+    assertCompletionCounts(1, 1, 0);
+  }
+
+  @Test
   void completesNothingAndRaisesAlarmsWhenAllDisagree() {
     submitAndRun(0, CORRECT);
     submitAndRun(1, WRONG_MESSAGE);

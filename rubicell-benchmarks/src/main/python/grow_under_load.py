@@ -61,6 +61,8 @@ class GrowingCluster:
                 return output
             if not retries or time.time() > deadline:
                 raise RuntimeError(f"{arguments} exited with {process.returncode}: {output}")
+            if arguments[:2] != ("cluster", "status"):
+                self.log_progress(f"repeating {arguments[1]}: {output.splitlines()[-1][:250]}")
             time.sleep(1)
 
     def add_nodes(self, nodes: list[str]) -> None:
@@ -111,8 +113,8 @@ def change_cluster(cluster: GrowingCluster, generator: random.Random) -> None:
     for node in ("dispatch-3", "dispatch-4"):
         run_step(f"add {node}", cluster.find_leader("dispatch"), "cluster", "add-voter", node, "--reason", "growth")
 
+    cluster.add_nodes([f"metering-{shard}-{index}" for shard in (1, 2, 3) for index in range(3)])
     for shard in (1, 2, 3):
-        cluster.add_nodes([f"metering-{shard}-{index}" for index in range(3)])
         run_step(f"add shard {shard}", cluster.find_leader(f"metering-{shard - 1}"), "cluster", "add-shard", shard)
     run_step("rebalance", cluster.find_leader("metering-0"), "cluster", "rebalance", "--wait")
 

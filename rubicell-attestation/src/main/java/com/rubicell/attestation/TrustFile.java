@@ -1,13 +1,13 @@
 package com.rubicell.attestation;
 
-import java.util.Collections;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -18,7 +18,11 @@ import java.util.function.Predicate;
  * @param threshold the number of distinct settlers that must sign a statement or checkpoint
  * @param thresholdsByFirstSeal the higher thresholds that followed the addition of settlers
  */
-public record TrustFile(String clusterId, int threshold, SortedMap<Long, Integer> thresholdsByFirstSeal, List<TrustedKey> keys) {
+public record TrustFile(
+    String clusterId,
+    int threshold,
+    SortedMap<Long, Integer> thresholdsByFirstSeal,
+    List<TrustedKey> keys) {
   public static final String FILE_NAME = "trusted-keys.pem";
 
   public TrustFile {
@@ -30,7 +34,8 @@ public record TrustFile(String clusterId, int threshold, SortedMap<Long, Integer
     int previousThreshold = threshold;
     for (int laterThreshold : thresholdsByFirstSeal.values()) {
       if (laterThreshold <= previousThreshold) {
-        throw new AttestationException("threshold-from must rise above " + previousThreshold + ", but has " + laterThreshold);
+        throw new AttestationException(
+            "threshold-from must rise above " + previousThreshold + ", but has " + laterThreshold);
       }
       previousThreshold = laterThreshold;
     }
@@ -76,7 +81,8 @@ public record TrustFile(String clusterId, int threshold, SortedMap<Long, Integer
     var text = new StringBuilder("cluster: " + clusterId + "\nthreshold: " + threshold + "\n");
     if (!thresholdsByFirstSeal.isEmpty()) {
       text.append("threshold-from:");
-      thresholdsByFirstSeal.forEach((seal, count) -> text.append(' ').append(seal).append(':').append(count));
+      thresholdsByFirstSeal.forEach(
+          (seal, count) -> text.append(' ').append(seal).append(':').append(count));
       text.append('\n');
     }
     for (TrustedKey key : keys) {
@@ -111,7 +117,8 @@ public record TrustFile(String clusterId, int threshold, SortedMap<Long, Integer
   }
 
   /**
-   * Throws unless {@link #getThreshold} distinct settlers have a key that satisfies {@code hasSigned}.
+   * Throws unless {@link #getThreshold} distinct settlers have a key that satisfies {@code
+   * hasSigned}.
    */
   void requireQuorum(long sealNumber, Predicate<TrustedKey> hasSigned) {
     var signers = new TreeSet<NodeId>();
@@ -122,7 +129,9 @@ public record TrustFile(String clusterId, int threshold, SortedMap<Long, Integer
     }
     if (signers.size() < getThreshold(sealNumber)) {
       throw new AttestationException(
-          "expected valid signatures of " + getThreshold(sealNumber) + " distinct settlers trusted for seal "
+          "expected valid signatures of "
+              + getThreshold(sealNumber)
+              + " distinct settlers trusted for seal "
               + sealNumber
               + ", but found "
               + signers.size()

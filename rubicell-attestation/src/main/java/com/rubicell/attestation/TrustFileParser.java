@@ -1,10 +1,10 @@
 package com.rubicell.attestation;
 
-import java.util.SortedMap;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Parses one trust file: {@code name: value} lines, each group followed by its PEM block. */
@@ -35,7 +35,11 @@ final class TrustFileParser {
       throw new AttestationException("the last signer has no complete PUBLIC KEY block");
     }
     String clusterId = requireField(fileFields, "cluster");
-    return new TrustFile(clusterId, parseThreshold(requireField(fileFields, "threshold")), parseLaterThresholds(), keys);
+    return new TrustFile(
+        clusterId,
+        parseThreshold(requireField(fileFields, "threshold")),
+        parseLaterThresholds(),
+        keys);
   }
 
   private int parseThreshold(String text) {
@@ -55,7 +59,8 @@ final class TrustFileParser {
       long firstSeal = TextEncodings.parseDecimal("threshold-from", parts[0]);
       if (parts.length != 2 || thresholds.ceilingKey(firstSeal) != null) {
         throw new AttestationException(
-            "threshold-from must be SEAL:THRESHOLD pairs with ascending seals, but was " + TextEncodings.quoteText(step));
+            "threshold-from must be SEAL:THRESHOLD pairs with ascending seals, but was "
+                + TextEncodings.quoteText(step));
       }
       thresholds.put(firstSeal, parseThreshold(parts[1]));
     }

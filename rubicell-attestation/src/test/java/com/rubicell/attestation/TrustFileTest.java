@@ -1,12 +1,12 @@
 package com.rubicell.attestation;
 
-import com.rubicell.protocol.NodeId;
 import static com.rubicell.attestation.TestKeys.SETTLER_0;
 import static com.rubicell.attestation.TestKeys.TRUST_FILE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.protocol.NodeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,7 +57,11 @@ class TrustFileTest {
 
     raised.requireQuorum(8, key -> true);
     assertThrows(AttestationException.class, () -> raised.requireQuorum(9, key -> true));
-    assertEquals(3, raised.rotateKey(NodeId.parse("settler-0"), SETTLER_0.getVerificationKey(), 12).getThreshold(12));
+    assertEquals(
+        3,
+        raised
+            .rotateKey(NodeId.parse("settler-0"), SETTLER_0.getVerificationKey(), 12)
+            .getThreshold(12));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package com.rubicell.cli;
 
-import com.rubicell.node.cluster.SettlerAddition;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.Topology;
@@ -10,6 +9,7 @@ import com.rubicell.node.cluster.ClusterStatus;
 import com.rubicell.node.cluster.ConfigurationChecks;
 import com.rubicell.node.cluster.JournalChanges;
 import com.rubicell.node.cluster.NodeProcesses;
+import com.rubicell.node.cluster.SettlerAddition;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
@@ -39,7 +39,7 @@ import picocli.CommandLine.Parameters;
       ClusterInitCommand.class,
       ClusterCommand.Update.class,
       ClusterCommand.AddShard.class,
- ClusterCommand.AddSettler.class,
+      ClusterCommand.AddSettler.class,
       ClusterRebalanceCommand.class,
       ClusterCommand.Up.class,
       ClusterStatusCommand.class,
@@ -71,8 +71,11 @@ public final class ClusterCommand {
       JournalChanges.requireVotersKept(directory);
       var changes = JournalChanges.computeChanges(directory, () -> fetchShardCount(directory));
       long firstSettlerSeal = SettlerAddition.prepareUpdate(directory);
- printWarnings(directory); changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
-      for (NodeId node : ClusterInitializer.writeHostFiles(directory, changes.unusedReplicas(), firstSettlerSeal)) {
+      printWarnings(directory);
+      changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      for (NodeId node :
+          ClusterInitializer.writeHostFiles(
+              directory, changes.unusedReplicas(), firstSettlerSeal)) {
         System.out.println("Created " + directory.getNodeDirectory(node));
       }
       System.out.println(
@@ -195,7 +198,8 @@ public final class ClusterCommand {
 
   @Command(
       name = "add-settler",
-      description = "Complete the addition of a settler: require a majority of all settlers in the trust file.")
+      description =
+          "Complete the addition of a settler: require a majority of all settlers in the trust file.")
   static final class AddSettler implements Callable<Integer> {
     @Mixin private ClusterOption cluster = new ClusterOption();
 

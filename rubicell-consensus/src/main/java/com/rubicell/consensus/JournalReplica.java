@@ -148,8 +148,7 @@ public final class JournalReplica implements ReplicatedJournal {
       return new VoterChange.Refused(replica + " is not one of " + state.replicas);
     }
     if (!getAdmission().allowsReserve()) {
-      return new VoterChange.Pending(
-          state.replicas.get(state.self) + " does not lead, or is overloaded");
+      return new VoterChange.Pending("the leader is changing, or overloaded");
     }
     return getLeadership()
         .getMembershipChange()

@@ -31,7 +31,9 @@ class SettlerAdditionTest {
             directory,
             document -> {
               document.withObjectProperty("cluster").put("period_s", 2).put("close_grace_s", 1);
-              document.withArray("/hosts/127.0.0.1").removeIf(node -> node.asText().matches("dispatch-[34]"));
+              document
+                  .withArray("/hosts/127.0.0.1")
+                  .removeIf(node -> node.asText().matches("dispatch-[34]"));
             })) {
       cluster = started;
       waitForSeal("settler-0", 2);
@@ -55,7 +57,8 @@ class SettlerAdditionTest {
       Path trustFile = cluster.getDirectory().getTrustFile();
       TrustFile trust = TrustFile.parse(Files.readString(trustFile));
       long firstSeal = trust.thresholdsByFirstSeal().firstKey();
-      assertEquals(List.of(2, 3), List.of(trust.getThreshold(firstSeal - 1), trust.getThreshold(firstSeal)));
+      assertEquals(
+          List.of(2, 3), List.of(trust.getThreshold(firstSeal - 1), trust.getThreshold(firstSeal)));
       // The new settler is now one of the three that must sign.
       cluster.killNode(NodeId.parse("settler-0"));
       waitForSeal("settler-3", firstSeal + 3);
@@ -71,13 +74,16 @@ class SettlerAdditionTest {
   private void waitForSeal(String settler, long sealNumber) throws Exception {
     TestCluster.waitUntil(
         settler + " has completed seal " + sealNumber,
-        () -> TestCluster.waitForReport(cluster, NodeId.parse(settler)).path("complete_seal").asLong() >= sealNumber);
+        () ->
+            TestCluster.waitForReport(cluster, NodeId.parse(settler)).path("complete_seal").asLong()
+                >= sealNumber);
   }
 
   private CommandResult addToHosts(ClusterConfiguration base, String... names) throws Exception {
     PrivateFiles.write(
         cluster.getDirectory().root().resolve(ClusterConfiguration.FILE_NAME),
-        base.edit(document -> List.of(names).forEach(document.withArray("/hosts/127.0.0.1")::add)).format());
+        base.edit(document -> List.of(names).forEach(document.withArray("/hosts/127.0.0.1")::add))
+            .format());
     cluster.reloadConfiguration();
     return runCommand(cluster, "cluster", "update");
   }

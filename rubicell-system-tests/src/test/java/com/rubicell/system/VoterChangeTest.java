@@ -91,7 +91,9 @@ class VoterChangeTest {
     assertVoters("dispatch-1", "dispatch-2", "dispatch-4");
     assertFailsWith(
         "a journal needs 2 voters",
-        runCommand(cluster, "cluster", "remove-voter", "metering-0-1", "--reason=test"));
+        runCommand(
+            cluster, "cluster", "remove-voter", "dispatch-1", "dispatch-2", "--reason=test"));
+    assertVoters("dispatch-1", "dispatch-2", "dispatch-4");
   }
 
   private CommandResult updateHosts(Consumer<ObjectNode> editor)

@@ -100,8 +100,9 @@ public final class NodeContext implements AutoCloseable {
   private volatile ClusterConfiguration configuration;
   private FileTime configurationTime;
 
- /** The roles count the settlers of their start. */
- private final int settlerCount;
+  /** The roles count the settlers of their start. */
+  private final int settlerCount;
+
   private volatile Supplier<NodeStatus> statusSource = () -> new NodeStatus(false, Map.of());
   private volatile Supplier<Map<String, ?>> linkDetailsSource = Map::of;
   private final Map<String, AdminCommand> adminCommands = new TreeMap<>();
@@ -116,8 +117,8 @@ public final class NodeContext implements AutoCloseable {
     Path configurationFile = nodeDirectory.resolveSibling(ClusterConfiguration.FILE_NAME);
     configurationTime = PrivateFiles.readChangeTime(configurationFile);
     configuration = ClusterConfiguration.read(configurationFile);
- settlerCount = getSettings().settlerCount();
- tlsProvider =
+    settlerCount = getSettings().settlerCount();
+    tlsProvider =
         configuration.isPlaintext()
             ? Optional.empty()
             : Optional.of(new TlsProvider(nodeDirectory));
@@ -330,7 +331,7 @@ public final class NodeContext implements AutoCloseable {
     details.put("version", Release.VERSION);
     details.put("commit", Release.COMMIT);
     details.put("format", FormatVersion.LATEST);
- details.put("settler_count", settlerCount);
+    details.put("settler_count", settlerCount);
     details.put("replica_hosts_digest", configuration.getTopology().computeReplicaDigest());
     details.put("node_thread", environment.getTaskMonitor().describeLoad());
     tlsProvider.ifPresent(

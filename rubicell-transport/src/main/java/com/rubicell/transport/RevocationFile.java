@@ -12,6 +12,8 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +62,9 @@ final class RevocationFile {
     }
     try {
       PrivateFiles.write(
-          file, headerLine + "\n" + String.join("\n", revocations.listKeys()) + "\n");
+          file,
+          Stream.concat(Stream.of(headerLine), revocations.listKeys().stream())
+              .collect(Collectors.joining("\n", "", "\n")));
       try (FileChannel directory = FileChannel.open(file.getParent())) {
         directory.force(true);
       }

@@ -13,6 +13,7 @@ import com.rubicell.security.AccessRole;
 import com.rubicell.security.Identity;
 import com.rubicell.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -203,7 +204,17 @@ public final class FleetSimulator implements AutoCloseable {
               }
               thread.handshakeGate.waitUntilOpen();
               thread.handshakeGate.addChannel(channel);
-              return Optional.of(current.createHandler(identity, gateway));
+              SslHandler handler = current.createHandler(identity, gateway);
+              // A handshake that spans a renewal would outlast its device's reconnection.
+              handler
+                  .handshakeFuture()
+                  .addListener(
+                      _ -> {
+                        if (!current.equals(credentials)) {
+                          var _ = channel.close();
+                        }
+                      });
+              return Optional.of(handler);
             });
     int roundTripMillis = options.conditions().hasLinkDelay() ? first.linkRoundTripMillis() : 0;
     GatewayConnector delayed =

@@ -83,12 +83,15 @@ public final class ClusterInitializer {
    * unusedReplicas}. Any other replica that is added or moves gets an empty disk and recovers from
    * its peers.
    */
-  public static List<NodeId> writeHostFiles(ClusterDirectory directory, List<NodeId> unusedReplicas) throws IOException {
+  public static List<NodeId> writeHostFiles(ClusterDirectory directory, List<NodeId> unusedReplicas)
+      throws IOException {
     return writeHostFiles(directory, unusedReplicas, /* firstSettlerSeal= */ 0);
   }
 
   /** As above. The key of a new settler is trusted from {@code firstSettlerSeal}. */
-  public static List<NodeId> writeHostFiles(ClusterDirectory directory, List<NodeId> unusedReplicas, long firstSettlerSeal) throws IOException {
+  public static List<NodeId> writeHostFiles(
+      ClusterDirectory directory, List<NodeId> unusedReplicas, long firstSettlerSeal)
+      throws IOException {
     Optional<Topology> previous =
         directory.findAppliedConfiguration().map(ClusterConfiguration::getTopology);
     Path createdNodesFile = directory.getAuthorityDirectory().resolve("created-nodes.txt");

@@ -69,7 +69,12 @@ public final class ConfigurationChecks {
     int settlerCount = directory.configuration().getSettings().settlerCount();
     if (settlerCount != previousCount && settlerCount != previousCount + 1) {
       throw new ConfigurationException(
-          "the number of settlers can only grow, by one at a time, so it must be " + previousCount + " or " + (previousCount + 1) + ", but was " + settlerCount);
+          "the number of settlers can only grow, by one at a time, so it must be "
+              + previousCount
+              + " or "
+              + (previousCount + 1)
+              + ", but was "
+              + settlerCount);
     }
     Map<String, Object> previousValues = listFixedSettings(previous);
     listFixedSettings(directory.configuration())

@@ -24,7 +24,7 @@ public final class NodeSigningKeys {
 
   private final ClusterDirectory cluster;
   private final long firstSettlerSeal;
- private TrustFile trustFile;
+  private TrustFile trustFile;
 
   public NodeSigningKeys(ClusterDirectory cluster) throws IOException {
     this(cluster, 0);
@@ -35,9 +35,10 @@ public final class NodeSigningKeys {
     this.cluster = cluster;
     this.firstSettlerSeal = firstSettlerSeal;
     ClusterSettings settings = cluster.configuration().getSettings();
-    trustFile = Files.exists(cluster.getTrustFile())
-        ? TrustFile.parse(Files.readString(cluster.getTrustFile()))
-        : new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, List.of());
+    trustFile =
+        Files.exists(cluster.getTrustFile())
+            ? TrustFile.parse(Files.readString(cluster.getTrustFile()))
+            : new TrustFile(settings.clusterId(), settings.settlerCount() / 2 + 1, List.of());
   }
 
   /**

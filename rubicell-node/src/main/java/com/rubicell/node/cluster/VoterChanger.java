@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.configuration.Topology;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.io.IOException;
@@ -49,6 +50,9 @@ public final class VoterChanger {
             "[hosts] does not list " + (isVoter ? node : "the journal of " + node));
       }
     }
+    if (!isVoter) {
+      requireRemainingVoters(nodes);
+    }
     for (NodeId node : nodes) {
       String query =
           "/voter?replica="
@@ -58,6 +62,27 @@ public final class VoterChanger {
               + "&reason="
               + URLEncoder.encode(reason, StandardCharsets.UTF_8);
       changeVoter(node, isVoter, query);
+    }
+  }
+
+  /** A removal that cannot complete must not begin, since each step lowers the fault tolerance. */
+  private void requireRemainingVoters(List<NodeId> removedNodes) {
+    ClusterStatus status =
+        ClusterStatus.fetchWithRetries(
+            directory,
+            client,
+            removedNodes.stream().flatMap(node -> listPeers(node).stream()).distinct().toList());
+    for (NodeId node : removedNodes) {
+      List<NodeId> remainingVoters =
+          status.listVoters(node).stream().filter(voter -> !removedNodes.contains(voter)).toList();
+      if (remainingVoters.size() < ClusterSettings.MIN_VOTER_COUNT) {
+        throw new IllegalArgumentException(
+            "nothing was changed: a journal needs "
+                + ClusterSettings.MIN_VOTER_COUNT
+                + " voters, but only "
+                + remainingVoters
+                + " would remain");
+      }
     }
   }
 

@@ -40,8 +40,7 @@ public record KeyRing(NodeId settler, TrustFile trustFile, List<SigningKey> sign
                 Math.min(key.lastSeal(), retirementSeal - 1)));
       }
     }
-    return new KeyRing(
-        settler, trustFile.withKeys(keys), signingKeys);
+    return new KeyRing(settler, trustFile.withKeys(keys), signingKeys);
   }
 
   Optional<TrustedKey> findSigner(long sealNumber, byte[] message, byte[] signature) {

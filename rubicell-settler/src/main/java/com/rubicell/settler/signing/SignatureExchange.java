@@ -127,7 +127,8 @@ public final class SignatureExchange {
             .proposal()
             .signatures()
             .forEach(signature -> addSignature(pending, signature, /* isReceived= */ true));
-        if (peers.contains(peer) && offer.proposal().signatures().size() >= getQuorumSize(pending)) {
+        if (peers.contains(peer)
+            && offer.proposal().signatures().size() >= getQuorumSize(pending)) {
           pending.peersWithQuorum().add(peer);
         }
       }
@@ -178,14 +179,16 @@ public final class SignatureExchange {
         .findSigner(proposal.subject().sealNumber(), proposal.message(), signature)
         // A settler that was added since this one's start is no part of its majority.
         .filter(key -> key.signer().index() <= peers.size())
-        .ifPresent( key -> { var verified = new VerifiedSignature(key, signature);
+        .ifPresent(
+            key -> {
+              var verified = new VerifiedSignature(key, signature);
               pending.signatures().put(key.signer(), verified);
               if (isReceived) {
                 pending.receivedSignatures().put(key.signer(), verified);
               }
             });
     // A peer that has not restarted since an addition publishes at the threshold.
- if (pending.signatures().size() >= getThreshold(pending)) {
+    if (pending.signatures().size() >= getThreshold(pending)) {
       pending.signedListener().run();
     }
   }

@@ -78,7 +78,11 @@ class SignatureExchangeTest {
     NodeId added = NodeId.of(NodeRole.SETTLER, 3);
     SigningKey key = SigningKey.generate(new SecureRandom());
     trustFile = trustFile.rotateKey(added, key.getVerificationKey(), 0);
-    new SignatureExchange(simulation.startNode(added), NODES, () -> new KeyRing(added, trustFile, List.of(key)), settlers.get(2))
+    new SignatureExchange(
+            simulation.startNode(added),
+            NODES,
+            () -> new KeyRing(added, trustFile, List.of(key)),
+            settlers.get(2))
         .submitProposal(CORRECT, () -> {}, _ -> {});
 
     submitAndRun(0, CORRECT);

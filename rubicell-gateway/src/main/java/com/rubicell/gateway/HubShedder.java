@@ -36,14 +36,15 @@ final class HubShedder {
 
   /**
    * After hubs were disconnected, the first idle second admits this share of the former
-   * connections, and each further one twice as many. A hub's load follows its handshake by seconds.
+   * connections, and each further one twice as many. A busy second undoes two. A hub's load follows
+   * its handshake by seconds.
    */
   private static final double MIN_ADMISSION_SHARE = 0.02;
 
-  /** A lag above this restarts the admission at its lowest rate. */
-  private static final int ADMISSION_LAG_MILLIS = 500;
+  /** A loop with spare time still has this lag after a fan-out, or under a CPU quota. */
+  private static final int MAX_IDLE_LAG_MILLIS = 300;
 
-  /** Admission is unlimited again after this long without saturation. */
+  /** Admission is unlimited again after this long without a suspension. */
   private static final int PACING_MILLIS = 20_000;
 
   /** In the order of suspension. */
@@ -89,13 +90,13 @@ final class HubShedder {
    *
    * @param batteryCapacity the statuses a second that the loop has handled since it became busy
    */
-  void handleTick(
-      long lagMillis, boolean isIdle, double batteryCapacity, long elapsedMillis, long nowMillis) {
+  void handleTick(long lagMillis, double batteryCapacity, long elapsedMillis, long nowMillis) {
     overloadedMillis = lagMillis < MAX_LAG_MILLIS ? 0 : overloadedMillis + elapsedMillis;
     if (overloadedMillis >= STEP_MILLIS) {
       // The next step waits until the rate shows the effect of this one.
       overloadedMillis = suspendExcess(batteryCapacity, nowMillis) ? -3 * STEP_MILLIS : 0;
     }
+    boolean isIdle = lagMillis < MAX_IDLE_LAG_MILLIS;
     boolean isCarried = totalBatteryCount <= MAX_LOAD * batteryCapacity;
     if (getSuspendedCount() > 0 && (isIdle || isCarried)) {
       // What this takes soon ends the idle time, unless the capacity has returned.
@@ -103,7 +104,7 @@ final class HubShedder {
         releaseHub(isCarried, nowMillis);
       }
     }
-    paceAdmission(lagMillis, isIdle ? elapsedMillis : 0, nowMillis);
+    paceAdmission(isIdle, elapsedMillis, nowMillis);
   }
 
   private void releaseHub(boolean isCarried, long nowMillis) {
@@ -145,13 +146,14 @@ final class HubShedder {
     return true;
   }
 
-  private void paceAdmission(long lagMillis, long idleMillis, long nowMillis) {
+  private void paceAdmission(boolean isIdle, long elapsedMillis, long nowMillis) {
     if (nowMillis >= pacingEndMillis) {
       admissibleCount.set(Integer.MAX_VALUE);
       return;
     }
-    admissionIdleMillis += idleMillis;
-    if (lagMillis >= ADMISSION_LAG_MILLIS || getSuspendedCount() > 0) {
+    long idleMillis = isIdle ? elapsedMillis : 0;
+    admissionIdleMillis = Math.max(0, admissionIdleMillis + (isIdle ? 1 : -2) * elapsedMillis);
+    if (getSuspendedCount() > 0) {
       pacingEndMillis = nowMillis + PACING_MILLIS;
       admissionIdleMillis = 0;
     }

@@ -140,7 +140,6 @@ final class OverloadController {
     resumeConnections(resumableCount);
     hubs.handleTick(
         lagMillis,
-        lagMillis < BUSY_LAG_MILLIS,
         INTERVAL_MILLIS * busyWorkCount / Math.max(1, busyMillis),
         elapsedMillis,
         nowMillis);

@@ -50,6 +50,7 @@ final class SessionExaminer {
       if (table.hasFlag(row, SessionTable.SUSPENDED)) {
         if ((int) nowMillis - table.statusDeadlinesMillis[row] > MAX_SUSPENDED_OVERDUE_MILLIS) {
           table.states[row] = RegionAvailability.OFFLINE;
+          table.clearFlags(row, SessionTable.IDLE); // Another gateway may give it a setpoint.
         }
       } else if (table.getFlags(row, SessionTable.EXAMINED | SessionTable.ATTACHED)
           == SessionTable.ATTACHED) {

@@ -224,6 +224,11 @@ final class SessionTable {
     return selected;
   }
 
+  /** No timeout can change such a row until its input is read again. */
+  boolean isSuspendedAndOffline(int row) {
+    return hasFlag(row, SUSPENDED) && states[row] == RegionAvailability.OFFLINE;
+  }
+
   /** Returns the sessions whose status was due before {@code inputMillis}. */
   BitSet selectLateRows(long inputMillis) {
     var rows = new BitSet(0);
@@ -231,7 +236,9 @@ final class SessionTable {
       int minRemainingMillis = SessionTiming.STATUS_INTERVAL_MILLIS;
       for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
         int remainingMillis = statusDeadlinesMillis[row] - (int) inputMillis;
-        if (remainingMillis < minRemainingMillis && hasFlag(row, ATTACHED)) {
+        if (remainingMillis < minRemainingMillis
+            && hasFlag(row, ATTACHED)
+            && !isSuspendedAndOffline(row)) {
           minRemainingMillis = Math.max(0, remainingMillis);
           rows.set(row, remainingMillis < 0);
         }

@@ -151,6 +151,8 @@ class BatteryHealthTest {
     fixture.gateway.findConnection(1).setSuspended(false);
     reporter.run();
     assertTrue(RegionAvailability.isAvailable(getAvailability()));
+    fixture.dispatchPower(1_000);
+    assertEquals(1_000, battery.awaitEvent("setpoint").at("/profile/0/power_w").asInt());
   }
 
   @Test

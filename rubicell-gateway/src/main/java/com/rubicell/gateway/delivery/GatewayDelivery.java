@@ -216,10 +216,8 @@ public final class GatewayDelivery implements EnrolmentView {
    * totals, and becomes deprioritized and then offline at no cost for its session.
    */
   public void setSuspended(BatterySession session, boolean isSuspended) {
-    if (session.isAttached && isSuspended) {
-      session.region.table.setFlags(session.row, SessionTable.SUSPENDED);
-    } else if (session.isAttached) {
-      session.region.table.clearFlags(session.row, SessionTable.SUSPENDED);
+    if (session.isAttached) {
+      session.region.setSuspended(session.row, isSuspended);
     }
   }
 

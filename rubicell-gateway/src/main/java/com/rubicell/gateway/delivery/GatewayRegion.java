@@ -19,6 +19,11 @@ final class GatewayRegion {
   /** A battery's monitors are kept for this long without a session. Their evidence is then old. */
   private static final int ROW_RETENTION_MILLIS = 300_000;
 
+  private static final int MAX_SUSPENDED_OVERDUE_MILLIS =
+      SessionTiming.SILENCE_TIMEOUT_MILLIS
+          - SessionTiming.STATUS_INTERVAL_MILLIS
+          - SessionTiming.STATUS_DELAY_MILLIS;
+
   private record Handover(int row, long endMillis) {}
 
   final int regionIndex;
@@ -84,6 +89,33 @@ final class GatewayRegion {
     hasRosterChanged = true;
   }
 
+  void setSuspended(int row, boolean isSuspended) {
+    if (isSuspended) {
+      table.setFlags(row, SessionTable.SUSPENDED);
+      return;
+    }
+    table.clearFlags(row, SessionTable.SUSPENDED);
+    if (!rosterRows.get(row)) {
+      rosterRows.set(row);
+      hasRosterChanged = true;
+      hasNewBattery = true;
+    }
+  }
+
+  /**
+   * Takes a suspended battery out of the roster once it is offline, so that no fan-out visits it.
+   * Ending its session would cost as much as seconds of its service.
+   */
+  void withdrawIfSilent(int row, long nowMillis) {
+    if (rosterRows.get(row)
+        && (int) nowMillis - table.statusDeadlinesMillis[row] > MAX_SUSPENDED_OVERDUE_MILLIS) {
+      table.states[row] = RegionAvailability.OFFLINE;
+      table.clearFlags(row, SessionTable.IDLE); // Another gateway may give it a setpoint.
+      rosterRows.clear(row);
+      hasRosterChanged = true;
+    }
+  }
+
   /** {@code inputMillis} is the time up to which the gateway has read its input. */
   boolean isStatusOverdue(int row, long inputMillis) {
     return (int) inputMillis - table.statusDeadlinesMillis[row] > statusToleranceMillis;
@@ -146,7 +178,7 @@ final class GatewayRegion {
         .forEach(queue::removeRow);
   }
 
-  /** Returns the rows that have a session or a handover, without copying. */
+  /** Returns the rows that have a session that is not withdrawn, or a handover, without copying. */
   BitSet getRosterRows() {
     return rosterRows;
   }

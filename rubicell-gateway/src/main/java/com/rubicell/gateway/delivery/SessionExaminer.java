@@ -12,11 +12,6 @@ import java.util.Objects;
  * end.
  */
 final class SessionExaminer {
-  private static final int MAX_SUSPENDED_OVERDUE_MILLIS =
-      SessionTiming.SILENCE_TIMEOUT_MILLIS
-          - SessionTiming.STATUS_INTERVAL_MILLIS
-          - SessionTiming.STATUS_DELAY_MILLIS;
-
   private final GatewayClock clock;
   private final int windowMillis;
 
@@ -48,10 +43,7 @@ final class SessionExaminer {
     int count = 0;
     for (int row = 0; row < table.getRowCount() && count < maxCount; row++) {
       if (table.hasFlag(row, SessionTable.SUSPENDED)) {
-        if ((int) nowMillis - table.statusDeadlinesMillis[row] > MAX_SUSPENDED_OVERDUE_MILLIS) {
-          table.states[row] = RegionAvailability.OFFLINE;
-          table.clearFlags(row, SessionTable.IDLE); // Another gateway may give it a setpoint.
-        }
+        region.withdrawIfSilent(row, nowMillis);
       } else if (table.getFlags(row, SessionTable.EXAMINED | SessionTable.ATTACHED)
           == SessionTable.ATTACHED) {
         examineIfDue(Objects.requireNonNull(table.findSession(row)), nowMillis);
@@ -68,8 +60,7 @@ final class SessionExaminer {
     int[] rows = table.sortRowsByOffset(region.getRosterRows()::get);
     byte[] states = new byte[rows.length];
     for (int index = 0; index < rows.length; index++) {
-      if (table.states[rows[index]] == RegionAvailability.OFFLINE
-          && !table.hasFlag(rows[index], SessionTable.SUSPENDED)) {
+      if (table.states[rows[index]] == RegionAvailability.OFFLINE) {
         updateState(Objects.requireNonNull(table.findSession(rows[index])), nowMillis);
       }
       states[index] = table.states[rows[index]];

@@ -225,7 +225,7 @@ final class SessionTable {
   }
 
   /** No timeout can change such a row until its input is read again. */
-  boolean isSuspendedAndOffline(int row) {
+  private boolean isSuspendedAndOffline(int row) {
     return hasFlag(row, SUSPENDED) && states[row] == RegionAvailability.OFFLINE;
   }
 

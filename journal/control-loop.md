@@ -37,9 +37,11 @@ It failed because it clamped single readings, and not because of where it ran.
 | The predictor, and holding more homes | 0.24; 2.34; 3.94 | 2.76 | | |
 | With the held count in the loop, and inverters that start at their homes' power | 0.17; 1.28; 1.58 | 2.35 | 88 | 5.9 |
 
+On an idle machine of 32 cores, 19f9d706 ran `evening` once on 180,000 TLS connections, for 110 s with seed 4101. The p99 was 0.86% in 156 windows, and the longest acknowledgement 117 ms.
+The servers took 6.55 cores, against 5.89 for `tracking --regions 330`: gateways 0.32 more, with 88% of the batteries held instead of 65%, and dispatch nodes 0.29 more.
+
 On separate hosts, 9ddf215e ran `evening` once on 2,000,000 connections, with a site lost from 100 to 150 s. The error was 0.13% at p50 and 1.73% at p99, and its p99 was 0.55% to 0.9% in each 10 s before the loss.
-The median region was 1.4% short 14 s after the loss. The simulated region shows the same when leases end before their batteries are replaced. While batteries moved back, the p99 was 1.4%. That was not traced,
-but a battery's measured gain, limit and home stay at its old gateway.
+The median region was 1.4% short 14 s after the loss. [changing-gateway.md](changing-gateway.md) traces that.
 
 `tracking` with `--scale 0.07 --regions 8 --duration-s 240 --seed 1207`, 1% of the inverters stuck and a third of the meters at 1 Wh, had a p99 of 2.87% with the second loop and 0.63% with 539bbfe6.
 The response's p50 went from 7.4 s to 6.5 s. Each is one run on four CPUs of a saturated machine, and the later had 122 windows.

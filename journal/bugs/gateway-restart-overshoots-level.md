@@ -6,7 +6,7 @@
 
 **Cause.** A battery without a session was `offline`, and the level went to the first batteries that were connected. The others still held their leases.
 
-**Fix.** A gateway keeps a battery that it has sent away in its roster for 3 s, as avoided. After a failure of all gateways, corrections wait until one has served for 6 s, or the leases have ended.
+**Fix.** A gateway keeps a battery that it has sent away in its roster for 3 s, as avoided. After a failure of all gateways, corrections wait until one has served for 6 s, or the leases have ended. [A later rule](../changing-gateway.md) replaced that wait.
 
 **Rejected without trying.** Keeping a dead gateway's batteries available for a whole lease would accept instructions for 15 s that nothing can send.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The 6 s assumed that the other gateways complete all handshakes in that time. On four busy CPUs, 4,500 batteries took 16 s, and 222 instructions were refused.
 
-**Fix.** The batteries stay available for as long as the rosters grow by 0.5% in 2 s, up to `hold_timeout_s`. If none return, they are `offline` after 6 s as before.
+**Fix.** The batteries stay available for as long as the rosters grow by 0.5% in 2 s, up to `hold_timeout_s`. If none return, they are `offline` after 6 s as before. [A later rule](../changing-gateway.md) replaced this one.
 
 **Result.** On six CPUs, nothing was refused although reconnection took 15 s. On four busy ones it took 35 s, and 403 instructions were refused.
 

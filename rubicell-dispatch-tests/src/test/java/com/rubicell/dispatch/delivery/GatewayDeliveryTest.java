@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayDeliveryTest {
@@ -444,6 +445,30 @@ final class GatewayDeliveryTest {
     }
     assertEquals(
         previousConnection.equals("crashed") ? 6 : 10, getTelemetry().reportingBatteryCount());
+  }
+
+  /** The gateway runs for 40 ms at a time, or reads its sockets late without knowing it. */
+  @ParameterizedTest
+  @CsvSource({"1500, 0", "4000, 0", "0, 12000"})
+  void batteryThatLeavesAStarvedGatewayCountsOnce(int pauseMillis, int lagMillis) {
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(12_000);
+    TestGateway starved = cluster.gateways.get(0);
+    for (int millis = 0; millis < 2 * lagMillis; millis += 100) {
+      starved.inputLagMillis = millis / 2;
+      starved.unmeasuredLagMillis = millis / 2;
+      cluster.runForMillis(100);
+    }
+    battery.session = null;
+    battery.connectTo(cluster.gateways.get(1));
+    for (int millis = 0; millis < 30_000; millis += pauseMillis + 40) {
+      starved.environment.pause();
+      cluster.runForMillis(pauseMillis);
+      assertTrue(getTelemetry().reportingBatteryCount() <= 10, "millis=" + millis);
+      starved.environment.resume();
+      cluster.runForMillis(40);
+      assertTrue(getTelemetry().reportingBatteryCount() <= 10, "millis=" + millis);
+    }
   }
 
   @Test

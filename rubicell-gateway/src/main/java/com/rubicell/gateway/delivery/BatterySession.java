@@ -42,6 +42,10 @@ public final class BatterySession {
 
   int stateOfChargeWattHours;
   int meteredWatts;
+
+  /** The low 32 bits of the second that the latest reading describes. */
+  int readingSecond;
+
   boolean acceptsContinuations;
 
   /** The readings that have exceeded the rating since the last valid one. */
@@ -190,6 +194,7 @@ public final class BatterySession {
       monitor.recordArrival();
     }
     readingMillis = statusMillis;
+    readingSecond = (int) second;
     meteredWatts = joules;
     if (instructionIndex != 0 && !state.isCommanded()) {
       monitor.recordUnknownCommand(joules);

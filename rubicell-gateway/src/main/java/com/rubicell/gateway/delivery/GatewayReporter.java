@@ -19,6 +19,11 @@ final class GatewayReporter {
   /** Each region's totals cover this many ticks. */
   private static final int TOTALS_INTERVAL_TICKS = 10;
 
+  /**
+   * Totals of two such intervals are replaced before another gateway counts a battery as steady.
+   */
+  private static final int MAX_INTERVAL_MILLIS = 2500;
+
   /** An announcement waits for at most this many sessions to be examined. */
   private static final int SLICE_SESSION_COUNT = 2048;
 
@@ -30,7 +35,9 @@ final class GatewayReporter {
   private final ArrayDeque<GatewayRegion> dueRegions = new ArrayDeque<>();
   private final LongSupplier appliedIndexSource;
   private long tickCount;
-  private long tickMillis;
+
+  /** When the present interval of the totals began. */
+  private long intervalMillis;
 
   /** Whether the tick in progress examines every session, because it follows a pause. */
   private boolean isAfterPause;
@@ -51,7 +58,7 @@ final class GatewayReporter {
     this.clock = clock;
     this.regions = regions;
     reportSender = new ReportSender(environment, incarnation);
-    tickMillis = clock.getNowMillis();
+    intervalMillis = clock.getNowMillis();
   }
 
   /**
@@ -95,7 +102,9 @@ final class GatewayReporter {
     tickCount++;
     isAfterPause = areTotalsStale();
     long nowMillis = clock.getNowMillis();
-    tickMillis = nowMillis;
+    if (isAfterPause || tickCount % TOTALS_INTERVAL_TICKS == 0) {
+      intervalMillis = nowMillis;
+    }
     // Journal time may have been slewed back by 5% since an old grant.
     long slewMillis = clock.canSend(nowMillis) ? 0 : clock.getGrantAgeMillis() / 20;
     for (GatewayRegion region : regions) {
@@ -119,9 +128,9 @@ final class GatewayReporter {
     return isAfterPause || (tickCount + region.regionIndex) % TOTALS_INTERVAL_TICKS == 0;
   }
 
-  /** After a long pause, the last totals may count batteries that have left. */
+  /** After a pause, or many short ones, the last totals may count batteries that have left. */
   private boolean areTotalsStale() {
-    return clock.getNowMillis() - tickMillis > SessionTiming.SILENCE_TIMEOUT_MILLIS;
+    return clock.getNowMillis() - intervalMillis > MAX_INTERVAL_MILLIS;
   }
 
   private void completeTotals() {

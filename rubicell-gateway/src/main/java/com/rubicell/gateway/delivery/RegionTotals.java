@@ -23,6 +23,8 @@ final class RegionTotals {
 
   private static final int OVERDUE_MILLIS = 3 * SessionTiming.STATUS_INTERVAL_MILLIS / 2;
 
+  private static final int MAX_READING_AGE_SECONDS = 4;
+
   long meteredWatts;
   int reportingBatteryCount;
   long belowReserveWattHours;
@@ -84,7 +86,12 @@ final class RegionTotals {
           outputs.addUnmeteredBattery(
               session.state.hasAppliedLastSent() || !session.hasKnownCommand());
     }
-    boolean isOverdue = inputMillis - session.statusMillis > OVERDUE_MILLIS;
+    // A reading may have waited in its socket while the battery moved to another gateway.
+    boolean isOverdue =
+        inputMillis - session.statusMillis > OVERDUE_MILLIS
+            || (hasReading
+                && (int) (journalTimeMillis / 1000) - session.readingSecond
+                    > MAX_READING_AGE_SECONDS);
     if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
       int readingWatts = hasReading ? session.meteredWatts : RecentBatteries.NO_READING;
       recentBatteries.add(

@@ -1,0 +1,58 @@
+# The level while batteries change gateway
+
+## Problem
+
+In `evening` on 2,000,000 connections, the error's p99 was under 1% until a site was lost, 3.6% for the next 20 s, and 1.4% while the batteries moved back.
+Split by direction, the trace showed two different faults. Importing regions were 2% short 14 s after the loss. During the move back, only exporting regions were short.
+
+`FieldRegion` reproduces both in simulated time. The figures below are from it: 1,500 field batteries and homes on three gateways, a third of the meters at 1 Wh, and 8 to 12 seeds that were also used for tuning.
+Each is the root mean square of the true output's error in the worst window of 10 s. A level of 40% is 2,000 W for each battery.
+
+## Causes
+
+| Cause | The missing fact | Change | Case | Before | After |
+|---|---|---|---|---|---|
+| A lost gateway's batteries were replaced together, after 6 s or 15 s. Their leases end from 8 to 15 s | When each lease ends | `Service` takes each offline at that time | 40%, all back in 30 s | 5.2% | 0.5% |
+| | | | Import of 15%, all back in 14 s | 2.9% | 0.9% |
+| A battery that arrived just after its lease had ended was still ramping down, and 2,500 W was learned as its home. The first readings of a held one also raised the mean gain by 0.35% | That the commands before a session are unknown | The monitor learns nothing from its first range | 40%, all back in 14 s | 1.25% | 0.4% |
+| The former gateway counted a moved battery's home for 5 s more | The duplicate's part of the homes' sums | A column in `RecentBatteries` | 8%, moving back for 100 s | 0.2% short on average | 0.0% |
+| The released output was frozen while batteries were missing, which hid the others' homes | What the missing homes were last known to give | `HomeEstimate` keeps that, and reduces it as they return | 8%, all back in 14 s | 2.0% | 1.4% |
+| A battery that was held at 0 W and went offline caused no re-split, although its home was released | Which held batteries are reachable | The check counts only those | 8%, all back in 30 s | 3.9% | 2.6% |
+
+The rows were built in this order, and each "before" includes the rows above it. The second row made its case visible, and the fourth row's case was 1.1% at the start, so that case has not improved overall:
+its final figure is 1.2%. The last cause probably also explains a `max_setpoint_wait_ms` of 60 s in `evening`, which is the time to the next rotation.
+
+| Level, and the last battery's return | At the start | Now |
+|---|---|---|
+| 40%, 14 s | 1.2% | 0.3% |
+| 40%, 30 s | 5.2% | 0.5% |
+| Import of 15%, 14 s | 2.9% | 0.9% |
+| 8%, 14 s | 1.1% | 1.2% |
+
+## When a lease ends
+
+A lease is 80% to 100% of the hold timeout, by a hash of the battery's offset, which the leader can compute too. Only the lost gateway knew the time since its last renewal, which is up to 3 or 4 s.
+
+| Option | Verdict |
+|---|---|
+| **Draw that age from a second hash** | Chosen. One battery is replaced up to 3 s early or late, but the number that still run is right at each time |
+| Gateways report their leases' ends | Not built. A new leader would lack the lost gateways' reports, and it is a value for each battery that changes every 3 s |
+| Renew on a grid of journal time | Not built. Renewals would no longer share the writes of PUBACKs |
+| Offset the lost batteries in `released_w`, also under a new level | Not built. Each return would need a re-split, while the leader is busiest |
+
+This replaced two mechanisms: a detector of growing rosters, which chose between 6 s and 15 s, and a window without re-splits after an outage of all gateways. `LastOutage` keeps the one fact that
+they had covered, for batteries that no roster lists.
+
+**Cost.** An instruction can be accepted on a lost gateway's batteries for 8 to 14 s, where it was 6 s if none reconnected. If many reconnect, their capacity now ends up to 7 s sooner.
+
+## The limit
+
+The homes of batteries whose leases have ended are released, and nobody measures them. Each differs from the mean by about 730 W, added in squares. With 270 of them, that is 12 kW, or 2% of a level of 8% in 1,500 batteries,
+which is what the simulation shows. The gateway that knew each home's last power is gone.
+
+## Tried and removed
+
+- Holding another home for each one that was lost, instead of lowering the setpoints, changed 2.6% to 2.4% in one case, and 1.1% to 1.2% in another.
+- Waiting 12 s before an arriving battery's output counts as its home gave 1.2% in the third window, and 6 s gives 0.7%.
+
+**Wrong guess:** that the error during the move back came from gains and limits that stay at the old gateway. At a level of 66%, where limits matter most, it is under 0.2%.

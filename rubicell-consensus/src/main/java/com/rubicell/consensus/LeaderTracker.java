@@ -29,6 +29,12 @@ public final class LeaderTracker {
    */
   private static final long API_WATCH_INTERVAL_NANOS = 25_000_000;
 
+  /**
+   * A healthy shard's followers get one of this many watches from a gateway, which is within the
+   * lifetime of a report. Answering 180 gateways would otherwise be most of their work.
+   */
+  private static final int SHARD_FOLLOWER_WATCH_INTERVAL = 4;
+
   private static final long LEADER_TIMEOUT_NANOS = 1_000_000_000;
 
   /** After a start or an outage of this node, its links may take this long to open one by one. */
@@ -54,6 +60,7 @@ public final class LeaderTracker {
     private long connectedNanos;
     private List<NodeId> unreachableReplicas = List.of();
     private int serviceMillis;
+    private long watchCount;
 
     TrackedJournal(int journalId) {
       replicas = JournalIds.listPossibleReplicas(settings, journalId);
@@ -130,7 +137,8 @@ public final class LeaderTracker {
     int members =
         Membership.createBitmap(environment.listReplicas(journal.settingsReplicas))
             | journal.membership.getAllVoters();
-    long probeNanos = journal.links.recordProbe(members, journal.membership);
+    int skipped = selectSkippedFollowers(journalId, journal);
+    long probeNanos = journal.links.recordProbe(members, journal.membership, skipped);
     boolean isConnected = journal.links.reachesMajority();
     if (!LeaderPlacement.isLatencySensitive(environment.getNodeId())) {
       // Settlement can wait, so only a lasting cut may cost dispatch a handover. In a bare
@@ -152,10 +160,23 @@ public final class LeaderTracker {
             journal.serviceMillis,
             environment.getWallClockMillis());
     for (NodeId replica : journal.replicas) {
-      if ((members >> replica.index() & 1) != 0) {
+      if (((members & ~skipped) >> replica.index() & 1) != 0) {
         environment.send(replica, watch);
       }
     }
+  }
+
+  /** Returns a bitmap, which is empty unless the leader is responsive. */
+  private int selectSkippedFollowers(int journalId, TrackedJournal journal) {
+    if (journalId == JournalIds.DISPATCH
+        || environment.getNodeId().role() != NodeRole.GATEWAY
+        || journal.watchCount++ % SHARD_FOLLOWER_WATCH_INTERVAL == 0
+        || journal.leader == null) {
+      return 0;
+    }
+    int responsive = journal.links.selectResponsiveReplicas();
+    int leaderBit = 1 << journal.leader.index();
+    return (responsive & leaderBit) == 0 ? 0 : responsive & ~leaderBit;
   }
 
   private void handleNotice(NodeId source, LeaderNotice notice) {

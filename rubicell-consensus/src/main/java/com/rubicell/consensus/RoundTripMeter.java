@@ -52,12 +52,17 @@ final class RoundTripMeter {
 
   /** Counts a probe to the bitmap {@code members}, and returns the time that answers must echo. */
   long recordProbe(int members, Membership membership) {
+    return recordProbe(members, membership, /* skipped= */ 0);
+  }
+
+  /** As {@link #recordProbe(int, Membership)}, but the bitmap {@code skipped} gets no probe. */
+  long recordProbe(int members, Membership membership, int skipped) {
     this.members = members;
     this.membership = membership;
     for (int replica = 0; replica < replicas.size(); replica++) {
       if (unansweredCounts[replica] == MAX_UNANSWERED_PROBES) {
         roundTripsMillis[replica] = UNREACHABLE_MILLIS;
-      } else if (!isSelf(replica)) {
+      } else if (!isSelf(replica) && (skipped >> replica & 1) == 0) {
         unansweredCounts[replica]++;
       }
     }
@@ -73,6 +78,17 @@ final class RoundTripMeter {
       roundTripsMillis[replica] = (int) roundTripMillis;
       unansweredCounts[replica] = 0;
     }
+  }
+
+  /** Returns the bitmap of the replicas that have answered their last probe, and are not slow. */
+  int selectResponsiveReplicas() {
+    int responsive = 0;
+    for (int replica = 0; replica < replicas.size(); replica++) {
+      if (unansweredCounts[replica] == 0 && roundTripsMillis[replica] <= slowMillis) {
+        responsive |= 1 << replica;
+      }
+    }
+    return responsive;
   }
 
   int[] copyRoundTripsMillis() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.consensus.ClientMessages.LeaderWatch;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.metering.MeteringFixture.Reading;
 import com.rubicell.metering.UploadStatistics.BatteryCount;
@@ -21,6 +22,7 @@ import com.rubicell.testkit.SimulatedNetwork;
 import com.rubicell.testkit.SimulatedNetwork.MessageFilter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -77,6 +79,27 @@ class MeteringTest {
     fixture.simulation.runFor(Duration.ofSeconds(1));
     assertEquals(
         List.of(0, 1), answers.stream().map(answer -> answer.duplicateRows().length).toList());
+  }
+
+  @Test
+  void gatewayWatchesFollowersRarelyUntilTheLeaderIsSilent() {
+    fixture.commitReadings(createReadings(0, START_SECOND, 1));
+    NodeId leader = fixture.waitForLeader(0);
+    NodeId follower = new NodeId(NodeRole.METERING, 0, (leader.index() + 1) % 3);
+    var destinations = new ArrayList<NodeId>();
+    network.addFilter(
+        (_, destination, message) ->
+            !(message instanceof LeaderWatch) || destinations.add(destination));
+
+    fixture.simulation.runFor(Duration.ofSeconds(4));
+
+    assertEquals(20, Collections.frequency(destinations, leader));
+    assertEquals(5, Collections.frequency(destinations, follower));
+    network.blockLink(leader, NodeId.of(NodeRole.GATEWAY, 0));
+    fixture.simulation.runFor(Duration.ofMillis(200));
+    destinations.clear();
+    fixture.simulation.runFor(Duration.ofMillis(600));
+    assertEquals(3, Collections.frequency(destinations, follower));
   }
 
   @Test

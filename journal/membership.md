@@ -1,10 +1,10 @@
 # Changing a journal's voters
 
-This is a design. The product's replicas are still fixed when a cluster is created.
+[docs/replicas.md](../docs/replicas.md) has the procedures.
 
 ## Problem
 
-A cluster cannot grow from three dispatch replicas to five, and one that has lost a site for good cannot shrink, so each later restart needs `cluster resume`.
+A cluster could not grow from three dispatch replicas to five, and one that had lost a site for good could not shrink, so each later restart needed `cluster resume`.
 
 Raft changes one server at a time, because a majority of the old set and one of the new then intersect. That is not enough here. Every start [recovers](../docs/fault-model.md#recovery-on-every-start) from peers, since a disk may be an old copy, and
 an old copy names an old set of peers. With voters A and B, add C. A and C are a majority, and commit both the change and an entry. A restarts on its old disk, recovers from B, which knows of neither, and those two elect a leader without the entry.
@@ -31,13 +31,49 @@ A leader also gives the membership its own term before its first step. No counte
 With three replicas, three terms, two changes and one old disk, Spin searches 3,293,352 states without a violation. With four replicas and two terms it searches 11,292,087.
 An election, a commit and a recovery are single steps in it. `models/recovery.pml` justifies that for a fixed set, and the two have not been checked together.
 
-## A prototype
+## From a fixed list to a growing one
 
-Commit `9fd8a029`, on the branch `leader-membership`, has these rules in the consensus library, for voters among a fixed list of replicas. It passes the library's tests, and 2,000 seeds of random faults with changes between three and five voters.
-It is not in the product, since nothing could call it yet. Its first version sent the membership in every message, and the 24 more bytes in each heartbeat stopped a transfer over the tests' slowest link. It now omits the initial one.
+A prototype (`9fd8a029`) had these rules for voters among a fixed list of replicas. Every array, message and client took its length from the settings.
 
-## What else it needs
+| Question | Options | Choice |
+|---|---|---|
+| How do nodes learn of a new replica? | Restart each with new settings; a list in the membership; the `[hosts]` that they already reload | `[hosts]`. A node needs the address anyway, and no restart costs a handover. Arrays have one element for each of the seven possible replicas. |
+| Who are the learners? | A second set in the membership; whoever is listed and does not vote | The latter. It needs no state and no command, and a recovering replica asks every listed node, so an empty disk finds voters that have all been replaced. |
+| Who voted at creation? | A key in `cluster.toml`; the replica's disk | The disk. An older `cluster.toml` lacks the key, and its default would become five as soon as someone listed two more nodes. In older metadata, the length of the crash vector gives the voters. An empty disk has a guess that any real membership outranks. |
+| Where is the membership stored? | The prototype's own file; the metadata | The metadata. With the file lost, a replica would have derived voters that never existed from its longer crash vector. One write now also makes the crash vector durable together with the membership. |
+| Where is the audit entry? | A dispatch request; the first entry of a new term, as for `cluster resume`; an entry that consensus appends in mid-term | The last. A shard needs no dispatch journal for it, and it costs no election. The state machines take indexes from the journal, so they needed no change. The change waits for its commit. |
+| How few voters? | Three, as in the prototype; two | Two, or a shard could not shrink at all. Each of two voters holds every committed entry, so one recovers from the other. The shard pauses during that restart, as it did with a bare majority of three. |
 
-- The replica list must be able to grow: the crash vector, the topology, certificates and the clients' trackers all take its length from the settings.
-- Journal time, the round trips to a majority, and `cluster status` count replicas, and must count voters.
-- A command, its audit entry, and a test under load.
+A request leaves no state until it can begin, so a command that times out cannot take effect an hour later. It begins once the new voter has synced the commit index of the
+*previous* request, 100 ms earlier. Under steady load a distant replica never has the present one.
+
+Journal time, election ranks, round trips to a majority, `cluster status` and a restore's test of completeness all count voters. Clients learn them from the replicas' answers to their watches.
+A heartbeat still omits the initial membership: its 24 bytes stopped a transfer over the tests' slowest link.
+
+The command first checked only each single step. `remove-voter` for all three voters then removed one, and failed with two left. It now checks the final set first.
+
+## Settlers
+
+Settlers have no log of their own, and their majorities serve three purposes: signing, knowing what may be published, and confirming the archive. Each node counts the settlers of its start.
+One settler joins at a time, and the next only when all nodes have restarted and all settlers are ready, so any two majorities in use intersect. A settler ignores the signature of one that it does not count yet.
+Otherwise the old and the new one would be a second, disjoint pair.
+
+| The trust file's threshold | Verdict |
+|---|---|
+| Keep it | Two of five keys could forge a statement, which is weaker than two of three. |
+| Raise it | Every earlier statement with two signatures would fail. |
+| Raise it from a future seal, in the same step as the new key | A settler whose files arrive late would publish that seal with too few signatures, for good. |
+| **Raise it from the next seal, after every settler counts the new one** | Chosen. No timing matters, because each settler already waits for the larger majority. |
+
+Removing a settler is not built. It holds nothing that its peers and the archive lack, so a lost one is moved to another host.
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| The consensus library under random faults, with 2 to 7 voters (`RandomFaultScenario 1000 7000 v`) | 6,000 seeds, no failure |
+| The whole system (`bin/simulate-faults --first-seed 2000 --seeds 7000 --scenario random_faults`) | 4,200 seeds, of which a third change voters: 4,949 additions and 6,086 removals, no failure |
+| A seeded bug in which replicas that do not vote count toward a commit | Caught at seed 9 |
+| A seeded bug in which a recovering replica ignores a newer membership | Caught only at seed 2,184, and by the check of journal time. The simulation rarely reaches rule 4's counterexample, so that rule rests on the model. |
+
+The simulation's `[hosts]` never changes, and it has no settler that signs. Only the tests with real processes cover those.

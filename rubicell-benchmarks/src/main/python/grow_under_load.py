@@ -146,6 +146,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="a new directory for the cluster, its logs and report.json")
     parser.add_argument("--scale", default="0.05", help="of 180,000 batteries (default: %(default)s)")
+    parser.add_argument("--batteries-per-connection", type=int, default=1)
     parser.add_argument("--duration-s", type=int, default=210, help="of the load (default: %(default)s)")
     parser.add_argument("--period-s", type=int, default=10, help="the settlement period (default: %(default)s)")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
@@ -156,6 +157,7 @@ def main() -> int:
         [
             *(RUBICELL, "simulate", "workload", "--workload=stress", f"--scale={options.scale}"),
             *(f"--duration-s={options.duration_s}", f"--seed={options.seed}", f"--output={directory / 'workload'}"),
+            f"--batteries-per-connection={options.batteries_per_connection}",
         ],
         check=True,
     )
@@ -165,7 +167,7 @@ def main() -> int:
     try:
         cluster.run_command("cluster", "up")
         cluster.run_command("simulate", "enrol", workload)
-        start_time = time.time() + WARM_UP_S + 10 + 100 * float(options.scale)
+        start_time = time.time() + WARM_UP_S + 10 + 100 * float(options.scale) / options.batteries_per_connection
         start_at = "--start-at=" + datetime.fromtimestamp(start_time, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
         clients.append(cluster.start_command("simulate", "fleet", workload, history, start_at))
         clients.append(cluster.start_command("simulate", "operator", workload, history, start_at, f"--warm-up-s={WARM_UP_S}"))

@@ -47,3 +47,26 @@ Shares are of the samples in the three replicas' state machines.
 
 What remains for a live reading is flat: sorting and encoding 40%, applying 24%, and accepting 32%. The limit is about 100 ns, half of it encoding.
 Encoding on a second thread would take the node thread there, but saves no CPU time, so it was not built.
+
+## The reconnect storm
+
+The storm's drain was thought to be bound by the leaders. Real clusters on 20 shared cores, one run each, after the changes above:
+
+| Run | Readings a second in a shard | Leader's thread | Set the pace |
+|---|---|---|---|
+| `--scale 0.3 --gateways 3 --shards 1` | About 1 million | 25% on average, 59% at most | Reconnections |
+| `--batteries-per-connection 100`: two gateways and two shards, drained in 32 s | 1.3 million | 55%, or 440 ns a reading, and 30% to 70% of a core for the collector | No thread was full, so credit's round trip |
+| The same with `--scale 0.5 --gateways 3 --shards 1`, and the client's change below; about 14 s | 2.4 million | 70%, or 290 ns | The leader, between bursts of instructions |
+
+**A hub made gaps.** Its client cut a battery's backlog at a message's end, and sent the remainder after all other batteries' turns. Half of the shuffled backlogs then had
+300 gaps each, which the shard paged out and searched on disk. The client now continues that battery in its next message. The shard still pays for a hub that does not: with `ShardBenchmark --hubs` a drain takes 13.5 s instead of 7.
+
+A backlog of 1,200 s spans 40 of the benchmark's periods, each with its own builder. Keeping them all took a drain from 7.7 to 6.9 s.
+Two changes gained nothing, and were dropped: checking that a battery's seconds are in order instead of sorting them, and skipping zeros in the search for outliers.
+
+In `ShardBenchmark`, a leader that a backlog keeps 100% busy hands over once, because its round trips are long. No real run did.
+
+## Followers
+
+At 2,000,000 connections a follower's thread was 12% to 17% busy. Applying readings explains 3%, and its timers 4%. The rest is presumably the 900 probes a second from 180 gateways, for which no profile exists.
+A gateway now sends a responsive follower every fourth probe while the leader is responsive too, so no fault of the leader is detected later. Probing all replicas less often would have delayed that.

@@ -33,8 +33,6 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "ShardBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class ShardBenchmark implements Callable<Integer> {
-  private static final ClusterSettings SETTINGS =
-      new ClusterSettings("benchmark", 1, 3, 1, 3, 1800, 60, 60, 0, 250, 15, 60);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int REGION_COUNT = 40;
   private static final int MESSAGE_READING_COUNT = 2000;
@@ -67,6 +65,13 @@ public final class ShardBenchmark implements Callable<Integer> {
   @Option(names = "--hubs", description = "Fills each backlog message with several batteries.")
   private boolean hasHubs;
 
+  @Option(names = "--period-s", defaultValue = "1800")
+  void setPeriod(int periodSeconds) {
+    settings = createSettings(periodSeconds);
+  }
+
+  private ClusterSettings settings = createSettings(1800);
+
   private final Simulation simulation = new Simulation(1);
   private final Random random = new Random(1);
   private final List<SimulatedEnvironment> environments = new ArrayList<>();
@@ -79,7 +84,7 @@ public final class ShardBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    SETTINGS.getMeteringReplicas(0).forEach(this::startReplica);
+    settings.getMeteringReplicas(0).forEach(this::startReplica);
     simulation.runUntil(() -> replicas.stream().anyMatch(JournalReplica::isLeader), TIMEOUT);
     IntStream.range(0, gatewayCount).mapToObj(Gateway::new).forEach(gateways::add);
     for (int battery = 0; battery < batteryCount; battery++) {
@@ -111,14 +116,18 @@ public final class ShardBenchmark implements Callable<Integer> {
     return 0;
   }
 
+  private static ClusterSettings createSettings(int periodSeconds) {
+    return new ClusterSettings("benchmark", 1, 3, 1, 3, periodSeconds, 5, 5, 0, 250, 15, 60);
+  }
+
   private void startReplica(NodeId nodeId) {
     SimulatedEnvironment environment = simulation.startNode(nodeId);
     var disk = new SimulatedDisk(simulation);
-    JournalReplica.format(disk, SETTINGS, nodeId);
+    JournalReplica.format(disk, settings, nodeId);
     disk.attach(environment);
-    var options = ReplicaOptions.createDefault(SETTINGS, JournalIds.forReplica(nodeId));
-    var replica = new JournalReplica(environment, SETTINGS, options, disk);
-    replica.start(new MeteringStateMachine(environment, SETTINGS, replica));
+    var options = ReplicaOptions.createDefault(settings, JournalIds.forReplica(nodeId));
+    var replica = new JournalReplica(environment, settings, options, disk);
+    replica.start(new MeteringStateMachine(environment, settings, replica));
     environments.add(environment);
     replicas.add(replica);
   }
@@ -198,7 +207,7 @@ public final class ShardBenchmark implements Callable<Integer> {
       SimulatedEnvironment environment = simulation.startNode(NodeId.of(NodeRole.GATEWAY, index));
       uploader =
           new ReadingUploader(
-              environment, SETTINGS, new LeaderTracker(environment, SETTINGS), this, this);
+              environment, settings, new LeaderTracker(environment, settings), this, this);
       environment.scheduleRepeating(TICK_NANOS, this::handleTick);
     }
 

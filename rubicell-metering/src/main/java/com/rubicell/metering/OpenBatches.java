@@ -4,14 +4,16 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The readings that a shard's leader has yet to append, in one batch for each period and rank. */
 final class OpenBatches {
-  /** Live readings and a recent backlog span two periods. */
-  private static final int MAX_SPARE_BUILDER_COUNT = 2;
+  /** 8 MB, and the builders of a few full batches. */
+  private static final int MAX_SPARE_CAPACITY = 1 << 19;
+
+  private static final int MAX_SPARE_COUNT = 64;
 
   private final int periodSeconds;
   private final Long2ObjectMap<ReadingBatchBuilder> builderByPeriod =
@@ -21,7 +23,7 @@ final class OpenBatches {
   private int readingCount;
 
   /** Emptied builders, whose arrays the next batches reuse. */
-  private final Queue<ReadingBatchBuilder> spareBuilders = new ArrayDeque<>();
+  private final Deque<ReadingBatchBuilder> spareBuilders = new ArrayDeque<>();
 
   /** The builder of the last reading that was not early, which nearly every reading shares. */
   private @Nullable ReadingBatchBuilder lastBuilder;
@@ -60,7 +62,7 @@ final class OpenBatches {
   }
 
   private ReadingBatchBuilder takeSpareBuilder() {
-    ReadingBatchBuilder builder = spareBuilders.poll();
+    ReadingBatchBuilder builder = spareBuilders.pollLast();
     return builder == null ? new ReadingBatchBuilder() : builder;
   }
 
@@ -72,8 +74,10 @@ final class OpenBatches {
     earlyBuilderByPeriod.forEach(
         (period, builder) -> consumer.accept(builder.encodeEarly(), period));
     builderByPeriod.forEach((period, builder) -> consumer.accept(builder.encode(), period));
+    int spareCapacity = spareBuilders.stream().mapToInt(ReadingBatchBuilder::getCapacity).sum();
     for (ReadingBatchBuilder builder : builderByPeriod.values()) {
-      if (spareBuilders.size() < MAX_SPARE_BUILDER_COUNT) {
+      spareCapacity += builder.getCapacity();
+      if (spareCapacity <= MAX_SPARE_CAPACITY && spareBuilders.size() < MAX_SPARE_COUNT) {
         builder.clear();
         spareBuilders.add(builder);
       }

@@ -63,6 +63,11 @@ public final class ReadingBatchBuilder {
     return batteryIndexes.size();
   }
 
+  /** Returns the number of readings that fit without a new array. */
+  public int getCapacity() {
+    return batteryIndexes.elements().length;
+  }
+
   /** Removes all readings, and keeps the capacity. */
   public void clear() {
     batteryIndexes.clear();

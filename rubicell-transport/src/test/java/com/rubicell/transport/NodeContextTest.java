@@ -489,7 +489,9 @@ class NodeContextTest {
     try (Socket oldLink = sendMessages(credentials, createHello(1), new Echo(new byte[0]))) {
       assertTrue(readHelloAndAnswer(oldLink));
       assertTrue(isAnswered(credentials, createHello(2), new Echo(new byte[0])));
-      assertEquals(-1, oldLink.getInputStream().read());
+      // One periodic frame of length 0 may precede the end of the stream.
+      byte[] rest = oldLink.getInputStream().readNBytes(Integer.BYTES + 1);
+      assertArrayEquals(new byte[rest.length == 0 ? 0 : Integer.BYTES], rest);
     }
     nodes.removeFirst().close();
     server =

@@ -29,8 +29,10 @@ named `collected-*` hold the smaller ones of an area.
 - [Floods by one identity](floods.md)
 - [Homes in the split](homes.md)
 - [A region's level during an outage](outage-level.md)
+- [The level while batteries change gateway](changing-gateway.md)
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
+- [Exact offers](exact-offers.md)
 - [Restrictions](restrictions.md)
 - [Live telemetry and declarations](telemetry.md)
 - [Outcomes and fleet imports](outcomes-and-imports.md)
@@ -73,6 +75,7 @@ named `collected-*` hold the smaller ones of an area.
 - [The Java client's outbox](client-outbox.md)
 - [A reading's rank is journaled](early-reading-rank.md)
 - [A hub's reading names its battery](named-readings.md)
+- [A shard under overload](shard-overload.md)
 
 ## Settlement and audits
 
@@ -86,7 +89,6 @@ named `collected-*` hold the smaller ones of an area.
 - [A second verifier from the specification alone](second-verifier.md)
 - [The speed and size of a full period](verify-speed.md)
 - [One whole period of 2,000,000 batteries](whole-period.md)
-- [One whole period of 2,000,000 batteries](whole-period.md)
 - [Answering a household](household-queries.md)
 - [Paying against a baseline, with readings missing](baseline-rule.md)
 - [The baseline of a region for which none was imported](measured-baseline.md)
@@ -97,6 +99,7 @@ named `collected-*` hold the smaller ones of an area.
 ## Operations
 
 - [Changing a journal's voters](membership.md)
+- [Rebalancing shards](rebalancing-shards.md)
 - [Replacing the authority](authority-rotation.md)
 - [Publication, the archive and restore](settlers-and-archive.md)
 - [Keeping published bytes](archive-integrity.md)

@@ -65,7 +65,7 @@ the first was stopped early, and the check of the second had not ended after 8 m
 They found three hard cases.
 
 - **One stalled shard disconnected batteries everywhere.** Two metering hosts lost half of their CPU, and one shard fell behind for the last 33 s. Every gateway then moved its clients to others that had the same problem,
-  and over 100,000 batteries went offline. A gateway now asks its peers first. Why that shard did not catch up, and changed its leader five times, is still open.
+  and over 100,000 batteries went offline. A gateway now asks its peers first. The shard did not catch up because [resent readings cost its leader work](shard-overload.md).
 - **One slow gateway set everyone's latency.** A host that had lost 5 of its 8 cores held 1,480 of 4,000 barriers, even with quiet regions. With the rule for stragglers, the worst host held 120.
 - **Flood control paced an ordinary operator,** because it [counted both copies of a request](floods.md#copies-counted-twice). Every acknowledgement over 500 ms in the second run had waited over 200 ms in the queue.
 
@@ -104,6 +104,23 @@ The workload is that of the first run, and no machine was replaced or left out. 
 
 Three questions are left, and need separate hosts. Does the reconnection meet 15 s on machines that have their CPU, once the simulators have enough file descriptors? How long does each hop of an acknowledgement take on this network?
 Do the cheaper handshakes and sessions show at full size?
+
+At `3669e1d8`, the 8 slowest of 74 machines in a test of 6 s were left out. That did not help: the hosts withheld 50 to 107 cores, more than in any earlier run, and different hosts than in the test.
+The operator of the first attempt did not start, which gave a run without instructions. The second used the same servers. Neither has a history check. No instruction was refused.
+
+| Phase | Limit | Half; 90%; last host, or typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Gateways, without any instruction | 29 cores | 41 cores | The readings, so dispatch is only a quarter of the cost | |
+| Gateways, no fault | 29 cores | 51 to 60 cores. Node thread: 25; 29; 34 µs | Of a gateway's core: 0.15 computing, 0.15 sending | Slower machines |
+| An instruction, no fault | 11; 95 ms | 28; 193 ms | Typical: client and api node 16, commit 9, barrier 3 | Setpoints in flight |
+| An instruction in the 2 s after the loss | 250 ms | 382; 599 ms | Typical: commit 206, queue and split 99 | The new leader's code was cold, and its host lost a quarter of its CPU |
+| An instruction during reconnection | 11; 95 ms | 205; 830 ms | Slowest: 713 outside the leader | Three changes of leader in 10 s |
+| Reconnection of 99% of a host's lost batteries | 8.4 s | 14; 25; 39 s, and without instructions 11; 17; 36 s | 0.22 computing, 0.26 sending, 0.22 handshakes | Withheld CPU |
+
+**237 acknowledgements took over 500 ms, and the longest 904.** Without a site, each commit needs all three remaining replicas. Two of their hosts lost up to half of their CPU, and the leader's round trip to a majority was 20 to 140 ms.
+
+**The hops.** Beside the workload, a TCP echo between the replicas' hosts took 2 to 5 ms on average and up to 26 at p99, one from the client 4 to 6 ms, and an fsync 0.5 to 1.5.
+So this network's limit for a typical acknowledgement is 11 ms, not 7.
 
 ## What stands in the way
 

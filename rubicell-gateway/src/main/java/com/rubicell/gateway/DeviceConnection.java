@@ -360,8 +360,10 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
   }
 
   /** As {@link #prefetchInputState}, for the answer to a message. */
-  long prefetchAnswerState() {
-    return responder.prefetchState() + prefetchOutputBuffer() + (device == null ? 0 : device.index);
+  long prefetchAnswerState(boolean includesParts) {
+    return includesParts
+        ? responder.prefetchState() + prefetchOutputBuffer() + (device == null ? 0 : device.index)
+        : outputMillis + id + (isClosed() ? 1 : 0);
   }
 
   /** As {@link #prefetchInputState}, for {@link #flushOutput}. */

@@ -33,17 +33,24 @@ final class MessageResponder {
   /** How long a connection lasts after the readings of a withheld message have been dropped. */
   private static final int RESEND_DELAY_MILLIS = 60_000;
 
+  /** Stays empty. Most connections never need a map of their own, which would cost cache misses. */
+  private static final Int2ObjectMap<Rejection> NO_REJECTIONS = new Int2ObjectArrayMap<>();
+
   /** The unanswered messages that are a {@link HeldMessage}. Owned by {@link ReadingSubmitter}. */
   int heldMessageCount;
 
   private final Gateway gateway;
   private final DeviceConnection connection;
-  private final IntSet unansweredPacketIds = new IntArraySet();
+
+  /** The storage with which {@link #unansweredPacketIds} starts, which lies beside this object. */
+  private final int[] firstPacketIds = new int[3];
+
+  private final IntSet unansweredPacketIds = new IntArraySet(firstPacketIds, 0);
 
   /** By packet id, the answers that replace success once a message's other readings commit. */
-  private final Int2ObjectMap<Rejection> pendingRejections = new Int2ObjectArrayMap<>();
+  private Int2ObjectMap<Rejection> pendingRejections = NO_REJECTIONS;
 
-  private final Int2ObjectMap<Rejection> withheldRejections = new Int2ObjectArrayMap<>();
+  private Int2ObjectMap<Rejection> withheldRejections = NO_REJECTIONS;
   private @Nullable MqttProtocolException exceededLimit;
   private long lastMessageMillis;
   private boolean isResendScheduled;
@@ -54,9 +61,7 @@ final class MessageResponder {
   }
 
   long prefetchState() {
-    return unansweredPacketIds.contains(NO_PACKET_ID)
-        ? 0
-        : pendingRejections.size() + withheldRejections.size();
+    return (long) unansweredPacketIds.size() + firstPacketIds[0];
   }
 
   /** Counts a received message, or returns false if it must be ignored. */
@@ -137,7 +142,7 @@ final class MessageResponder {
       connection.sendReply(reply -> reply.writeNamedReadingRefused(batteryId, second, reason));
     }
     if (packetId != NO_PACKET_ID && !pendingRejections.containsKey(packetId)) {
-      pendingRejections.put(
+      recordRejection(
           packetId,
           new Rejection(
               PubAck.IMPLEMENTATION_SPECIFIC_ERROR,
@@ -150,6 +155,7 @@ final class MessageResponder {
     if (packetId == NO_PACKET_ID) {
       sendError(rejection);
     } else {
+      pendingRejections = makeWritable(pendingRejections);
       pendingRejections.put(packetId, rejection);
     }
   }
@@ -170,6 +176,7 @@ final class MessageResponder {
 
   /** Reports why a message has no PUBACK. It still gets one if it completes later. */
   void withholdAnswer(int packetId, Rejection rejection) {
+    withheldRejections = makeWritable(withheldRejections);
     if (!rejection.equals(withheldRejections.put(packetId, rejection))) {
       sendError(rejection);
     }
@@ -223,6 +230,10 @@ final class MessageResponder {
       isResendScheduled = true;
       gateway.scheduleTask(RESEND_DELAY_MILLIS, () -> disconnect(rejection));
     }
+  }
+
+  private static Int2ObjectMap<Rejection> makeWritable(Int2ObjectMap<Rejection> rejections) {
+    return rejections.isEmpty() ? new Int2ObjectArrayMap<>() : rejections;
   }
 
   private boolean hasPendingMessages() {

@@ -319,9 +319,17 @@ final class ReadingSubmitter implements UploadListener {
   }
 
   @Override
-  public long prefetchState(long token) {
-    DeviceConnection connection = gateway.findConnection(getConnectionId(token));
-    return connection == null ? 0 : connection.prefetchAnswerState();
+  public long prefetchState(long[] tokens, int count) {
+    long sum = 0;
+    for (int depth = 0; depth < 3; depth++) {
+      for (int index = 0; index < count; index++) {
+        DeviceConnection connection = gateway.findConnection(getConnectionId(tokens[index]));
+        if (connection != null) {
+          sum += depth == 0 ? 1 : connection.prefetchAnswerState(/* includesParts= */ depth == 2);
+        }
+      }
+    }
+    return sum;
   }
 
   @Override

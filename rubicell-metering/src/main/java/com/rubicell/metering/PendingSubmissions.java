@@ -2,30 +2,39 @@ package com.rubicell.metering;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 
 /**
  * Counts the unresolved readings of each submission, whose readings may go to several shards.
- * Submissions occupy reused array slots, because most hold a single reading.
+ * Submissions occupy reused array slots, because most hold a single reading. The slots are used in
+ * rotation, so that consecutive submissions share cache lines.
  */
 final class PendingSubmissions {
   private final UploadListener listener;
   private final LongArrayList tokens = new LongArrayList();
   private final IntArrayList unresolvedCounts = new IntArrayList();
-  private final IntArrayList freeSlots = new IntArrayList();
+  private final BitSet usedSlots = new BitSet();
+  private int usedCount;
+  private int nextSlot;
 
   PendingSubmissions(UploadListener listener) {
     this.listener = listener;
   }
 
   int allocateSlot(long token) {
-    if (freeSlots.isEmpty()) {
-      tokens.add(token);
-      unresolvedCounts.add(0);
-      return tokens.size() - 1;
+    int slot = usedSlots.nextClearBit(nextSlot);
+    if (slot == tokens.size()) {
+      if (2 * usedCount < tokens.size()) {
+        slot = usedSlots.nextClearBit(0);
+      } else {
+        tokens.add(0);
+        unresolvedCounts.add(0);
+      }
     }
-    int slot = freeSlots.popInt();
     tokens.set(slot, token);
-
+    usedSlots.set(slot);
+    usedCount++;
+    nextSlot = slot + 1;
     return slot;
   }
 
@@ -38,7 +47,8 @@ final class PendingSubmissions {
     int unresolvedCount = unresolvedCounts.getInt(slot) + change;
     unresolvedCounts.set(slot, unresolvedCount);
     if (unresolvedCount == 0) {
-      freeSlots.push(slot);
+      usedSlots.clear(slot);
+      usedCount--;
       listener.handleReadingsCommitted(tokens.getLong(slot));
     }
   }

@@ -59,6 +59,7 @@ public final class ReadingUploader {
   private final List<ShardQueues> shards = new ArrayList<>();
   private final BatteryCounters duplicateCounters = new BatteryCounters();
   private final ConflictDetector conflicts = new ConflictDetector();
+  private final long[] prefetchTokens = new long[PREFETCH_RUN_COUNT];
   private long committedCount;
   private long duplicateCount;
   private long refusedCount;
@@ -310,14 +311,14 @@ public final class ReadingUploader {
   private void resolveRows(int[] slotByRow) {
     for (int row = 0; row < slotByRow.length; ) {
       int endRow = row;
-      long sum = 0;
-      for (int count = 0; count < PREFETCH_RUN_COUNT && endRow < slotByRow.length; count++) {
+      int count = 0;
+      while (count < PREFETCH_RUN_COUNT && endRow < slotByRow.length) {
         if (slotByRow[endRow] != UploadQueue.NO_SLOT) {
-          sum += listener.prefetchState(submissions.getToken(slotByRow[endRow]));
+          prefetchTokens[count++] = submissions.getToken(slotByRow[endRow]);
         }
         endRow = findRunEnd(slotByRow, endRow);
       }
-      prefetchSum = sum;
+      prefetchSum = listener.prefetchState(prefetchTokens, count);
       while (row < endRow) {
         int runEnd = findRunEnd(slotByRow, row);
         if (slotByRow[row] != UploadQueue.NO_SLOT) {

@@ -20,10 +20,10 @@ public interface UploadListener {
   void handleReadingsCommitted(long token);
 
   /**
-   * Reads a field of each cache line that {@link #handleReadingsCommitted} will need, and returns
-   * their sum. The cache misses of consecutive calls overlap.
+   * Reads a field of each cache line that {@link #handleReadingsCommitted} will need for the first
+   * {@code count} of {@code tokens}, and returns their sum.
    */
-  default long prefetchState(long token) {
+  default long prefetchState(long[] tokens, int count) {
     return 0;
   }
 

@@ -64,7 +64,7 @@ in 16 then seemed to lack energy after 9 of its 48 bookings, and one offer was 0
 The room that an import's losses need makes paths and cycles end in a local optimum. [A linear program](exact-offers.md) now completes them.
 
 A projection copies what it reads, so the node thread only captures it, in slices of 0.3 ms, and background threads search. Queries, warnings and deferred checks all run that way.
-An offer is worth nothing if the acceptance searches less, so a booking with more than 16 spans in its regions is divided there too. It keeps its position in the queue, and is divided again if an entry has changed its regions' spans
+An offer is worth nothing if the acceptance searches less, so every booking is divided there too. It keeps its position in the queue, and is divided again if an entry has changed its regions' spans
 or added a restriction meanwhile. Single plans remain on the node thread for an instruction for now, a new restriction and a re-split. Only the last is bounded, at 10 ms, which 48 blocks do not reach.
 
 **Newton's method for an offer.** In one direction each joule too many is a joule missing, so one step from the power limit is exact. It replaced a bisection of about 20 projections. After exchanges the slope can exceed 1, and up to six more projections shorten the last step.
@@ -114,6 +114,18 @@ A split does no more for each battery than before. In one quieter pair of runs, 
 which then projects them in the background and journals the result. The mark is replicated, so a change of leader loses no warning. That check has no earlier schedule to compare with, so it lists every booking that lacks energy.
 Keeping the earlier schedules in replicated state would have doubled it. Holding back the acknowledgement for the result would have kept `at_risk` in the acceptance, and added up to a second to it.
  The dispatch module grew by about 570 lines, although less code was the aim.
+
+**A booking's setpoints are built in the background too,** from a copy of each battery's class. A region whose enrolment has changed meanwhile gets them again on the node thread.
+The setpoints were not the main cost: with 330 regions and 4,200 restricted zones, the node thread spent more on copying the restricted batteries for the projections. That copy is now parallel.
+These are medians in ms, for 2,000,000 batteries of 8 models and 48 blocks in each region, on 4 cores of a busy machine, in two alternating pairs of runs:
+
+| | Before | After |
+|---|---|---|
+| The node thread's part | The sequential copy, 43 to 57 with the classes, and the setpoints | 18 to 21 |
+| The whole booking, blocks in one direction | 107, 132 | 80, 89 |
+| The whole booking, blocks that reverse and are nearly sold out | 165, 170 | 177, 203 |
+
+Instructions for the booking's regions still wait for all of it, because one that passed would make the booking `out_of_order`. Nine tenths of the background's time are the plans of 330 schedules.
 
 ## Wrong guesses
 

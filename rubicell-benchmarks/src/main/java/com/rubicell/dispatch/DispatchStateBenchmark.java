@@ -226,8 +226,13 @@ public final class DispatchStateBenchmark {
         () -> {
           BookingPlanner planner = createPlanner(state, schedule);
           return planner.splitBooking(
-              planner.captureBooking(regionIndexes, amendment).divideProfile(PARALLEL), PARALLEL);
+              planner.captureBooking(regionIndexes, amendment, PARALLEL).divideProfile(PARALLEL),
+              PARALLEL);
         });
+    measureOperation(
+        "fleet-wide booking, snapshot on the node thread",
+        20,
+        () -> createPlanner(state, schedule).captureBooking(regionIndexes, amendment, PARALLEL));
     measureOperation(
         "future capacity, one direction",
         20,

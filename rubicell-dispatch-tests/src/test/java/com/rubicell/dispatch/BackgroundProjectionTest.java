@@ -9,7 +9,13 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.SpanInstruction;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +78,25 @@ class BackgroundProjectionTest {
     assertEquals(
         RefusalReason.INSUFFICIENT_CAPACITY,
         assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(booking)).reason());
+  }
+
+  @Test
+  void givesSetpointsToABatteryThatIsEnrolledDuringTheDivision() {
+    CompletableFuture<Outcome> booking = startBooking(10_000);
+    cluster.importRows(
+        List.of(new FleetImportPart.Row("late", "north", new BatteryRating(1, 1, 1, ""))), false);
+    assertFalse(booking.isDone());
+    assertInstanceOf(Accepted.class, cluster.awaitResult(booking));
+    SpanInstruction entry =
+        cluster.readEntries().stream()
+            .flatMap(each -> DispatchEntry.decode(each).stream())
+            .filter(SpanInstruction.class::isInstance)
+            .map(SpanInstruction.class::cast)
+            .toList()
+            .getLast();
+    assertEquals(
+        cluster.listRegions().getFirst().countBatteries(),
+        IntColumn.countValues(entry.instruction().regions().getFirst().columns().getFirst()));
   }
 
   private CompletableFuture<Outcome> startBooking(long watts) {

@@ -179,8 +179,8 @@ class BookedEnergyTest {
 
   @Test
   void pausesQueriesByTheNumberOfSpansThatTheyProjected() {
-    for (int i = 0; i < 500; i++) {
-      fixture.bookNorth("b" + i, 7_200 + 300 * i, 7_500 + 300 * i, 1_575);
+    for (int i = 0; i < 1_000; i++) {
+      fixture.bookNorth("b" + i, 7_200 + 150 * i, 7_350 + 150 * i, 1_575);
     }
     var query = new DispatchRequest.GetFleet(1_800, Optional.of(fixture.originMillis + 600_000));
     fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
@@ -188,7 +188,7 @@ class BookedEnergyTest {
     fixture.fetchStatus("b0");
     assertTrue(fixture.getNowMillis() - startMillis < 8);
     fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
-    // In simulated time: several projections of 500 spans.
+    // In simulated time: several projections of 1,000 spans.
     assertTrue(fixture.getNowMillis() - startMillis >= 8);
   }
 

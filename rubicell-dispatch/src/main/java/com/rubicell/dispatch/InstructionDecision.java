@@ -55,9 +55,6 @@ final class InstructionDecision {
    */
   private static final long MAX_ORDERING_LEAD_MILLIS = 60_000;
 
-  /** A booking whose regions have more spans, with its own, is divided in the background. */
-  private static final int MAX_IMMEDIATE_SPAN_COUNT = 16;
-
   private final Context context;
   private final DispatchState state;
   private final Fleet fleet;
@@ -90,10 +87,10 @@ final class InstructionDecision {
   }
 
   /**
-   * Returns a snapshot for a booking that is too costly to divide on the node thread, unless {@code
-   * division} is current or the booking will be refused anyway.
+   * Returns a snapshot for dividing a booking in the background, unless {@code division} is current
+   * or the booking will be refused anyway.
    */
-  Optional<BookingDivision> captureCostlyBooking(Optional<BookingDivision> division) {
+  Optional<BookingDivision> captureBooking(Optional<BookingDivision> division) {
     if (!(submission.instruction() instanceof InstructionRequest request)
         || timeMillis - request.issuedAtMillis() > InstructionProcessor.MAX_AGE_MILLIS
         || request.regionIds().stream().anyMatch(id -> fleet.findRegionIndex(id) < 0)
@@ -101,14 +98,12 @@ final class InstructionDecision {
       return Optional.empty();
     }
     int[] regionIndexes = listRegionIndexes(request);
-    if (Arrays.stream(regionIndexes).map(i -> 1 + schedule.getLevels(i).size()).sum()
-        <= MAX_IMMEDIATE_SPAN_COUNT) {
-      return Optional.empty();
-    }
     ProfilePoints points = request.getPoints();
     var profile =
         new Profile(request.startAtMillis().orElseThrow(), points.offsetsMillis(), points.watts());
-    return Optional.of(createPlanner().captureBooking(regionIndexes, profile));
+    return Optional.of(
+        createPlanner()
+            .captureBooking(regionIndexes, profile, context.splitter().getParallelLoop()));
   }
 
   private boolean isCurrent(BookingDivision division, InstructionRequest request) {
@@ -262,7 +257,10 @@ final class InstructionDecision {
     BookingDivision division =
         isBooking
             ? earlierDivision.orElseGet(
-                () -> createPlanner().captureBooking(regionIndexes, profile).divideProfile(loop))
+                () ->
+                    createPlanner()
+                        .captureBooking(regionIndexes, profile, loop)
+                        .divideProfile(loop))
             : null;
     Splitter.Result result =
         division != null

@@ -124,8 +124,8 @@ public final class InstructionProcessor {
   }
 
   /**
-   * Divides a costly booking in the background, and then runs {@code completion}. Returns the cost
-   * of its snapshot, or nothing if the submission can be decided now.
+   * Divides a booking in the background, and then runs {@code completion}. Returns the cost of its
+   * snapshot, or nothing if the submission can be decided now.
    */
   Optional<Cost> startDivision(QueuedSubmission item, long timeMillis, Runnable completion) {
     Submit submission = item.getSubmission();
@@ -136,7 +136,7 @@ public final class InstructionProcessor {
     var decision =
         new InstructionDecision(
             context, submission, submission.instruction().computeDigest(), timeMillis);
-    Optional<BookingDivision> snapshot = decision.captureCostlyBooking(item.getDivision());
+    Optional<BookingDivision> snapshot = decision.captureBooking(item.getDivision());
     if (snapshot.isEmpty()) {
       return Optional.empty();
     }

@@ -75,7 +75,7 @@ class OfferRangeTest {
   private boolean isAccepted(int block, long watts) {
     BookingDivision division =
         createPlanner()
-            .captureBooking(new int[] {0}, createBlock(block, watts))
+            .captureBooking(new int[] {0}, createBlock(block, watts), ParallelLoop.SEQUENTIAL)
             .divideProfile(ParallelLoop.SEQUENTIAL);
     return division.getRefusal().isEmpty() && division.getDeficits().isEmpty();
   }

@@ -176,7 +176,7 @@ class SplitterTest {
             isBooking
                 ? planner.splitBooking(
                     planner
-                        .captureBooking(regionIndexes, profile)
+                        .captureBooking(regionIndexes, profile, ParallelLoop.SEQUENTIAL)
                         .divideProfile(ParallelLoop.SEQUENTIAL),
                     ParallelLoop.SEQUENTIAL)
                 : splitter.splitInstruction(regionIndexes, profile);

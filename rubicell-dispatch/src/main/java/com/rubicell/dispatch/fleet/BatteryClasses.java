@@ -210,21 +210,18 @@ final class BatteryClasses {
   }
 
   /**
-   * Returns the power limits by offset, with 0 for a battery that has no capacity or whose
-   * destination fails {@code destinationFilter}.
+   * Copies the power limits, with 0 for a battery that has no capacity or whose destination fails
+   * {@code destinationFilter}.
    */
-  long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
-    long[] watts = new long[classByOffset.size()];
-    int[] wattsByClass = new int[keyByClass.size()];
-    for (int i = 1; i < wattsByClass.length; i++) {
-      wattsByClass[i] =
-          destinationFilter.test(getDestinationIndex(i)) ? getClassLimitWatts(i, direction) : 0;
+  LimitSnapshot copyLimits(IntPredicate destinationFilter) {
+    int[][] wattsByClass = new int[Direction.values().length][keyByClass.size()];
+    for (int i = 1; i < keyByClass.size(); i++) {
+      if (destinationFilter.test(getDestinationIndex(i))) {
+        wattsByClass[Direction.EXPORT.ordinal()][i] = getClassLimitWatts(i, Direction.EXPORT);
+        wattsByClass[Direction.IMPORT.ordinal()][i] = getClassLimitWatts(i, Direction.IMPORT);
+      }
     }
-    int[] classes = classByOffset.elements();
-    for (int offset = 0; offset < watts.length; offset++) {
-      watts[offset] = wattsByClass[classes[offset]];
-    }
-    return watts;
+    return new LimitSnapshot(classByOffset.toIntArray(), wattsByClass);
   }
 
   /**

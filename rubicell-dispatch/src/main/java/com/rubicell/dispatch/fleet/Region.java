@@ -42,6 +42,8 @@ public final class Region {
   /** Counts changes on this replica. It is not replicated state. */
   private long changeCount;
 
+  private long enrolmentVersion;
+
   /** Creates a region with one vacated offset for each state. */
   Region(String regionId, byte[] states) {
     this.regionId = regionId;
@@ -116,6 +118,7 @@ public final class Region {
   /** Writes the rating, reserve and planned region of a battery that has its offset. */
   void setRating(Battery battery, int reserveWattHours) {
     int offset = battery.regionOffset();
+    enrolmentVersion++;
     if (battery.excluded()) {
       classes.removeFromService(offset);
     } else {
@@ -135,9 +138,11 @@ public final class Region {
 
   void addPlannedTransfers(int increment) {
     plannedTransferCount += increment;
+    enrolmentVersion++;
   }
 
   void vacateOffset(int offset) {
+    enrolmentVersion++;
     vacatedOffsets.set(offset);
     excludedOffsets.clear(offset);
     classes.removeFromService(offset);
@@ -166,9 +171,14 @@ public final class Region {
     return classes.getHistogram();
   }
 
-  /** See {@link BatteryClasses#listLimitWatts}. */
-  public long[] listLimitWatts(Direction direction, IntPredicate destinationFilter) {
-    return classes.listLimitWatts(direction, destinationFilter);
+  /** See {@link BatteryClasses#copyLimits}. */
+  public LimitSnapshot copyLimits(IntPredicate destinationFilter) {
+    return classes.copyLimits(destinationFilter);
+  }
+
+  /** Returns a count of the changes to its batteries, their ratings and their planned moves. */
+  public long getEnrolmentVersion() {
+    return enrolmentVersion;
   }
 
   /** Returns the battery's rated energy, or 0 if it has no capacity. */

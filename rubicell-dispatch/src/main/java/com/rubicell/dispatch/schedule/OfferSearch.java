@@ -161,8 +161,9 @@ public final class OfferSearch {
   }
 
   private boolean servesOthers(EnergyPlan plan) {
-    return projection.computeIncrease(plan, levels).sumMissingJoules()
-        <= plan.getMissingJoules(flowIndex);
+    long ownJoules = plan.getMissingJoules(flowIndex);
+    return plan.sumMissingJoules() == ownJoules
+        || projection.computeIncrease(plan, levels).sumMissingJoules() <= ownJoules;
   }
 
   /** More power in a direction cannot supply a level that lacks energy in that direction. */

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.PowerRange;
@@ -9,19 +10,25 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.ProfilePoints;
+import com.rubicell.model.dispatch.RegionSplit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
- * Divides a booking among regions, pro rata to what each can promise. It is a snapshot, so {@link
- * #divideProfile} may run on another thread.
+ * Divides a booking among regions, pro rata to what each can promise, and builds its setpoints. It
+ * is a snapshot, so {@link #divideProfile} may run on another thread.
  */
 public final class BookingDivision {
   private final List<RegionOffer> offers;
+  private final List<ProvisionalSetpoints> setpoints;
+  private final RegionSplit[] splits;
   private final Profile profile;
   private final long[][] baselineWatts;
   private final long[][] levelWatts;
@@ -31,8 +38,14 @@ public final class BookingDivision {
 
   /** {@code baselineWatts} is by region and point. {@code additionCount} is of restrictions. */
   BookingDivision(
-      List<RegionOffer> offers, Profile profile, long[][] baselineWatts, long additionCount) {
+      List<RegionOffer> offers,
+      List<ProvisionalSetpoints> setpoints,
+      Profile profile,
+      long[][] baselineWatts,
+      long additionCount) {
     this.offers = offers;
+    this.setpoints = setpoints;
+    splits = new RegionSplit[offers.size()];
     this.profile = profile;
     this.baselineWatts = baselineWatts;
     this.additionCount = additionCount;
@@ -41,27 +54,61 @@ public final class BookingDivision {
 
   /** Call it once, before the getters. */
   public BookingDivision divideProfile(ParallelLoop loop) {
-    if (new ProfilePoints(profile.offsetsMillis(), profile.watts()).isCease()) {
-      return this;
+    if (!new ProfilePoints(profile.offsetsMillis(), profile.watts()).isCease()) {
+      divideLevels(loop);
     }
-    refusal =
-        RegionShares.divideProfile(
-            profile,
-            offers.size() > 1 ? baselineWatts : new long[0][],
-            (direction, durationMillis) -> {
-              long[] watts = new long[offers.size()];
-              loop.runIterations(
-                  watts.length, i -> watts[i] = computeWeight(i, direction, durationMillis));
-              return watts;
-            },
-            levelWatts);
+    if (refusal.isEmpty()) {
+      loop.runIterations(splits.length, i -> buildSplit(i, setpoints.get(i)));
+    }
+    return this;
+  }
+
+  /** Runs on the node thread. {@code setpointSource} takes a region's index. */
+  Splitter.Result completeSplit(
+      Fleet fleet, IntFunction<ProvisionalSetpoints> setpointSource, ParallelLoop loop) {
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
+    int[] positions =
+        IntStream.range(0, splits.length).filter(i -> !setpoints.get(i).isCurrent(fleet)).toArray();
+    List<ProvisionalSetpoints> renewed =
+        Arrays.stream(positions).mapToObj(i -> setpointSource.apply(getRegionIndex(i))).toList();
+    loop.runIterations(positions.length, i -> buildSplit(positions[i], renewed.get(i)));
+    return new Splitter.Feasible(List.of(splits));
+  }
+
+  private void buildSplit(int position, ProvisionalSetpoints source) {
+    splits[position] = source.createSplit(levelWatts[position], baselineWatts[position]);
+  }
+
+  private void divideLevels(ParallelLoop loop) {
+    // Quick offers are at most the exact ones, so only a refusal needs those.
+    refusal = divideByOffers(loop, offers.size() == 1 ? profile::computePeakWatts : _ -> 0);
+    if (refusal.isPresent() && offers.size() > 1) {
+      refusal = divideByOffers(loop, _ -> RegionOffer.UNLIMITED_WATTS);
+    }
     if (refusal.isEmpty()) {
       listDeficits(loop, _ -> true);
     }
     if (!deficits.isEmpty()) {
       divideWithinRanges(loop);
     }
-    return this;
+  }
+
+  private Optional<Splitter.Infeasible> divideByOffers(
+      ParallelLoop loop, ToLongFunction<Direction> sufficientWatts) {
+    return RegionShares.divideProfile(
+        profile,
+        offers.size() > 1 ? baselineWatts : new long[0][],
+        (direction, millis) -> {
+          long[] watts = new long[offers.size()];
+          long enoughWatts = sufficientWatts.applyAsLong(direction);
+          loop.runIterations(
+              watts.length,
+              i -> watts[i] = offers.get(i).computeWatts(direction, millis, enoughWatts));
+          return watts;
+        },
+        levelWatts);
   }
 
   /** Gives each region at least what its later bookings need, if the profile allows that. */
@@ -114,27 +161,12 @@ public final class BookingDivision {
     return offers.size();
   }
 
-  int getRegionIndex(int position) {
+  private int getRegionIndex(int position) {
     return offers.get(position).projection().getRegionIndex();
   }
 
   Optional<Splitter.Infeasible> getRefusal() {
     return refusal;
-  }
-
-  long[] getLevelWatts(int position) {
-    return levelWatts[position];
-  }
-
-  long[] getBaselineWatts(int position) {
-    return baselineWatts[position];
-  }
-
-  /** A single region takes the whole profile, so only a refusal needs its capacity. */
-  private long computeWeight(int position, Direction direction, long durationMillis) {
-    long sufficientWatts =
-        offers.size() == 1 ? profile.computePeakWatts(direction) : RegionOffer.UNLIMITED_WATTS;
-    return offers.get(position).computeWatts(direction, durationMillis, sufficientWatts);
   }
 
   private List<EnergyDeficit> findDeficits(int position) {

@@ -1,36 +1,34 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Proportions;
+import com.rubicell.dispatch.market.RegionBaseline;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
-import com.rubicell.model.column.DictionaryEncoder;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
-import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.function.LongFunction;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -97,27 +95,42 @@ public final class BookingPlanner {
 
   /** Returns a projection that also allows for the restrictions during {@code newSpan}. */
   private EnergyProjection getProjection(int regionIndex, Span newSpan) {
-    IntFunction<LimitTiers> limitSource =
-        index ->
-            restrictions.getTiers(
-                index,
-                Stream.concat(
-                    Stream.of(newSpan), schedule.getLevels(regionIndex).stream().map(Level::span)),
-                timeMillis);
-    LimitTiers tiers = limitSource.apply(regionIndex);
+    LimitTiers tiers = getTiers(regionIndex, regionIndex, newSpan);
     return projectionByRegion.computeIfAbsent(
         new ProjectionKey(regionIndex, tiers.limits()),
-        _ ->
-            new EnergyProjection(
-                fleet,
-                index -> index == regionIndex ? tiers : limitSource.apply(index),
-                schedule,
-                regionIndex,
-                conditions.sumChargeOverrun(regionIndex),
-                conditions.findBaseline(
-                    regionIndex, new Span(timeMillis, timeMillis + MAX_LEAD_MILLIS), timeMillis),
-                transferMillis,
-                timeMillis));
+        _ -> prepareProjection(regionIndex, newSpan, tiers).get());
+  }
+
+  /** Returns the limits of the batteries of {@code sourceIndex} during a region's spans. */
+  private LimitTiers getTiers(int sourceIndex, int regionIndex, Span newSpan) {
+    return restrictions.getTiers(
+        sourceIndex,
+        Stream.concat(
+            Stream.of(newSpan), schedule.getLevels(regionIndex).stream().map(Level::span)),
+        timeMillis);
+  }
+
+  /** The result only reads the state, so it may run on any thread while the node thread waits. */
+  private Supplier<EnergyProjection> prepareProjection(
+      int regionIndex, Span newSpan, LimitTiers tiers) {
+    Map<Integer, LimitTiers> tiersByRegion = new TreeMap<>(Map.of(regionIndex, tiers));
+    for (int sourceIndex : fleet.listSourceIndexes(regionIndex)) {
+      tiersByRegion.put(sourceIndex, getTiers(sourceIndex, regionIndex, newSpan));
+    }
+    ChargeOverrun overrun = conditions.sumChargeOverrun(regionIndex);
+    RegionBaseline baseline =
+        conditions.findBaseline(
+            regionIndex, new Span(timeMillis, timeMillis + MAX_LEAD_MILLIS), timeMillis);
+    return () ->
+        new EnergyProjection(
+            fleet,
+            index -> Objects.requireNonNull(tiersByRegion.get(index)),
+            schedule,
+            regionIndex,
+            overrun,
+            baseline,
+            transferMillis,
+            timeMillis);
   }
 
   public boolean hasBooking(int regionIndex) {
@@ -201,12 +214,41 @@ public final class BookingPlanner {
         .toArray(long[][]::new);
   }
 
-  public BookingDivision captureBooking(int[] regionIndexes, Profile profile) {
+  /** {@code loop} copies the regions' batteries, which takes most of the time. */
+  public BookingDivision captureBooking(int[] regionIndexes, Profile profile, ParallelLoop loop) {
+    Span span = profile.getSpan();
+    List<Supplier<EnergyProjection>> sources = new ArrayList<>();
+    List<BatteryLimits> limits = new ArrayList<>();
+    List<long[]> uncontrolledWatts = new ArrayList<>();
+    for (int index : regionIndexes) {
+      sources.add(prepareProjection(index, span, getTiers(index, index, span)));
+      limits.add(restrictions.getLimits(index, span));
+      uncontrolledWatts.add(listUncontrolledWatts(index, span.startMillis()));
+    }
+    RegionOffer[] offers = new RegionOffer[regionIndexes.length];
+    ProvisionalSetpoints[] setpoints = new ProvisionalSetpoints[offers.length];
+    (offers.length > 1 ? loop : ParallelLoop.SEQUENTIAL)
+        .runIterations(
+            offers.length,
+            i -> {
+              offers[i] = new RegionOffer(sources.get(i).get(), span, uncontrolledWatts.get(i));
+              setpoints[i] =
+                  new ProvisionalSetpoints(
+                      fleet, regionIndexes[i], limits.get(i), span, transferMillis);
+            });
+    extraStepCount +=
+        Arrays.stream(offers).mapToLong(each -> each.projection().getStepCount()).sum();
     return new BookingDivision(
-        Arrays.stream(regionIndexes).mapToObj(i -> captureOffer(i, profile.getSpan())).toList(),
+        List.of(offers),
+        List.of(setpoints),
         profile,
         listBaselineWatts(regionIndexes, profile),
         restrictions.getAdditionCount());
+  }
+
+  private ProvisionalSetpoints captureSetpoints(int regionIndex, Span span) {
+    return new ProvisionalSetpoints(
+        fleet, regionIndex, restrictions.getLimits(regionIndex, span), span, transferMillis);
   }
 
   /** Returns whether {@code division}, which an earlier planner captured, still applies. */
@@ -215,30 +257,11 @@ public final class BookingPlanner {
   }
 
   /**
-   * Gives a divided booking its setpoints. They are provisional: batteries get those of the
-   * re-split that starts it.
+   * Returns a divided booking's setpoints, and rebuilds those of regions whose enrolment changed.
    */
   public Splitter.Result splitBooking(BookingDivision division, ParallelLoop loop) {
-    if (division.getRefusal().isPresent()) {
-      return division.getRefusal().get();
-    }
-    Span span = division.getProfile().getSpan();
-    RegionSplit[] splits = new RegionSplit[division.getRegionCount()];
-    List<BatteryLimits> limits =
-        IntStream.range(0, splits.length)
-            .mapToObj(i -> restrictions.getLimits(division.getRegionIndex(i), span))
-            .toList();
-    loop.runIterations(
-        splits.length,
-        i ->
-            splits[i] =
-                createProvisionalSplit(
-                    division.getRegionIndex(i),
-                    limits.get(i),
-                    span,
-                    division.getLevelWatts(i),
-                    division.getBaselineWatts(i)));
-    return new Splitter.Feasible(List.of(splits));
+    return division.completeSplit(
+        fleet, regionIndex -> captureSetpoints(regionIndex, division.getProfile().getSpan()), loop);
   }
 
   /** Returns the bookings whose missing energy would increase if regions had {@code newLevels}. */
@@ -258,87 +281,5 @@ public final class BookingPlanner {
                 deficits.set(
                     i, projections.get(i).findIncreasedDeficits(levels.get(i), Effort.BOUNDED)));
     return deficits.stream().flatMap(List::stream).toList();
-  }
-
-  /**
-   * The released output is the baseline, and the setpoints are pro rata to the power limits. Where
-   * those do not cover the rest of the level, less is released.
-   */
-  private RegionSplit createProvisionalSplit(
-      int regionIndex,
-      BatteryLimits restricted,
-      Span span,
-      long[] levelWatts,
-      long[] baselineWatts) {
-    Map<Direction, long[]> limitsByDirection = new EnumMap<>(Direction.class);
-    LongFunction<long[]> limitSource =
-        watts ->
-            limitsByDirection.computeIfAbsent(
-                watts > 0 ? Direction.EXPORT : Direction.IMPORT,
-                direction -> listLimitWatts(regionIndex, restricted, span, direction));
-    long[] setpointWatts = new long[levelWatts.length];
-    long[] releasedWatts = new long[levelWatts.length];
-    for (int point = 0; point < levelWatts.length; point++) {
-      long watts = levelWatts[point] - baselineWatts[point];
-      long maxWatts = watts == 0 ? 0 : Proportions.sumValues(limitSource.apply(watts));
-      setpointWatts[point] = Math.clamp(watts, -maxWatts, maxWatts);
-      releasedWatts[point] = levelWatts[point] - setpointWatts[point];
-    }
-    return Splitter.createSplit(
-            regionIndex,
-            setpointWatts,
-            watts ->
-                DictionaryEncoder.encodeValues(
-                    watts == 0
-                        ? new int[fleet.getRegion(regionIndex).getOffsetCount()]
-                        : divideWatts(watts, limitSource.apply(watts))))
-        .withTerms(releasedWatts, new long[0]);
-  }
-
-  /**
-   * Returns the power limits of the batteries that the region has throughout {@code span}: by
-   * offset, and then for the arrivals.
-   */
-  private long[] listLimitWatts(
-      int regionIndex, BatteryLimits restricted, Span span, Direction direction) {
-    var limits =
-        LongArrayList.wrap(
-            fleet
-                .getRegion(regionIndex)
-                .listLimitWatts(
-                    direction, i -> i == regionIndex || span.endMillis() <= transferMillis));
-    for (int row = 0; row < restricted.offsets().length; row++) {
-      int offset = restricted.offsets()[row];
-      limits.set(offset, Math.min(limits.getLong(offset), restricted.getWatts(direction)[row]));
-    }
-    for (int sourceIndex : fleet.listSourceIndexes(regionIndex)) {
-      fleet
-          .getRegion(sourceIndex)
-          .getHistogram()
-          .streamLimitWatts(
-              direction, i -> i == regionIndex && span.startMillis() >= transferMillis)
-          .forEach(limits::add);
-    }
-    return limits.toLongArray();
-  }
-
-  /** Watts left by rounding go, one each, to the first batteries that have room. */
-  private static int[] divideWatts(long watts, long[] limitWatts) {
-    int[] setpoints = new int[limitWatts.length];
-    int sign = Long.signum(watts);
-    long missingWatts = Math.abs(watts);
-    long ratio = Proportions.scaleValue(1L << 62, missingWatts, Proportions.sumValues(limitWatts));
-    for (int i = 0; i < setpoints.length; i++) {
-      int share = (int) Math.multiplyHigh(4 * limitWatts[i], ratio);
-      setpoints[i] = sign * share;
-      missingWatts -= share;
-    }
-    for (int i = 0; missingWatts > 0; i++) {
-      if (Math.abs(setpoints[i]) < limitWatts[i]) {
-        setpoints[i] += sign;
-        missingWatts--;
-      }
-    }
-    return setpoints;
   }
 }

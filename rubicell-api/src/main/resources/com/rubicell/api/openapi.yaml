@@ -81,8 +81,8 @@ paths:
       summary: The resumable feed of outcomes, changes to bookings and statements, in journal order
       x-roles: [operator, administrator, viewer, auditor]
       parameters:
-        - {name: after, in: query, description: "The previous next_after. Without it, the latest events.", schema: {type: integer, format: int64, minimum: 0}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: after, in: query, description: "The previous next_after, from any api node. Without it, the latest events. A position beyond the journal's end gets 400.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: limit, in: query, description: "It does not count changes to bookings, and a page of large events holds fewer.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: wait_s, in: query, description: How long to wait if there is no event., schema: {type: integer, minimum: 0, maximum: 30, default: 0}}
       responses:
         "200":
@@ -823,16 +823,16 @@ components:
           - required: [cancel]
       properties:
         instruction_id: {$ref: "#/components/schemas/Id"}
-        issued_at: {type: string, format: date-time, description: At most 5 s in the past and 1 s in the future.}
+        issued_at: {type: string, format: date-time, description: "At most 5 s before and 1 s after the cluster's time. It is part of the content, so keep it in every retry."}
         regions: {type: array, minItems: 1, maxItems: 1024, uniqueItems: true, items: {type: string}, description: "Region ids, or only * for the whole fleet."}
         price_per_mwh:
-          description: GBP as a number or a string, with at most five decimals and a magnitude of at most 1000000.
+          description: GBP as a number or a string, with at most five decimals and a magnitude of at most 1000000. It may be negative.
           if: {not: {type: number}}
           then: {type: string}
         power_w: {$ref: "#/components/schemas/Power"}
         duration_s: {type: integer, minimum: 1, maximum: 86400}
         profile:
-          description: Power is linear between points. Offsets start at 0 and never decrease.
+          description: Power is linear between points. Offsets start at 0 and never decrease, equal ones make a step, and the last is the end.
           type: array
           minItems: 2
           maxItems: 8
@@ -843,11 +843,11 @@ components:
             properties:
               offset_ms: {type: integer, minimum: 0, maximum: 86400000}
               power_w: {$ref: "#/components/schemas/Power"}
-        cease: {type: boolean, description: Must be true if present.}
-        cancel: {$ref: "#/components/schemas/Id", description: The instruction to end in all its regions.}
-        start_at: {type: string, format: date-time, description: At most 48 hours after issued_at. The default is on acceptance.}
+        cease: {type: boolean, description: "Must be true if present. It ends every instruction in the regions, bookings included. A profile of 0 W at offsets 0 and 1000 is the same request."}
+        cancel: {$ref: "#/components/schemas/Id", description: "The instruction to end in all its regions. A cancellation takes no regions, price or start, and its default for after is this id."}
+        start_at: {type: string, format: date-time, description: "At most 48 hours after issued_at. The default is on acceptance. If it has passed, only the remainder runs."}
         after: {$ref: "#/components/schemas/Id", description: "Wait for this instruction to be journaled first. Without a sequence, an instruction whose wait ends first is refused as predecessor_missing, not finally."}
-        after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100, description: The longest wait for that instruction to arrive.}
+        after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100, description: "The longest wait for that instruction to arrive. If it has arrived and is itself waiting, all but a cease wait with it, for at most 3000 ms in total."}
         client_id: {$ref: "#/components/schemas/Id", description: Names one series of sequences of the caller. It needs sequence.}
         sequence: {type: integer, format: int64, minimum: 0, description: "Orders the requests of one client_id that have equal issued_at. Assign it once, and keep it in every retry."}
     Acceptance:
@@ -1000,7 +1000,7 @@ components:
         end_at: {type: string, format: date-time}
         peak_power_w: {type: integer, format: int64}
         price_per_mwh: {type: string}
-        max_shortfall_w: {type: integer, format: int64}
+        max_shortfall_w: {type: integer, format: int64, description: The largest shortfall of any one re-split.}
         regions: {type: array, items: {type: string}, description: "A refusal has those that were requested, or only * for the whole fleet. It has none if they were over 64, or if it is a cancellation."}
         delivery: {$ref: "#/components/schemas/Delivery"}
         timing: {$ref: "#/components/schemas/Timing", description: "The stages of its first acknowledgement. Only a status has it, until the leader changes or has acknowledged 16,384 more that were as fast, or as slow."}
@@ -1011,6 +1011,7 @@ components:
         detail: {type: string}
     Delivery:
       type: object
+      description: Counts setpoints, including those of re-splits.
       required: [applied, superseded, undelivered, unconfirmed, idle, continued, pending]
       properties:
         applied: {type: integer, format: int64}
@@ -1036,7 +1037,11 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Id"}}
     UnsentEvent:
       type: object
-      description: Accepted instructions that ended without reaching any battery (unsent), or without any confirming them (unconfirmed), or whose power reached some regions over 3 s late or never (partly_unsent). One that was replaced within 3 s is not listed.
+      description: >-
+        Accepted instructions whose spans have all ended, and that reached no battery (unsent), or that none confirmed although some may have applied them (unconfirmed),
+        or for which no battery in some regions confirmed the setpoints of the first 3 s (partly_unsent). For an instruction with power, only setpoints with power count.
+        One that was replaced within 3 s is listed only if, by its end, no battery in its region had confirmed anything for 3 s.
+        A cease or cancellation is listed for the regions in which no battery confirmed the stop, unless all that had power were known to be idle.
       required: [event, index, time, instructions]
       properties:
         event: {enum: [unsent, unconfirmed, partly_unsent]}

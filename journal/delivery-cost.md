@@ -80,7 +80,7 @@ The layout has four parts, which were not measured separately:
 - **An idle battery's status** no longer looks at the region's batch, and the search for late statuses skips a region until its earliest deadline.
 
 **Not done: one object, or columns, for a session.** Its parts now lie together, and the profile has no entry above 7%. About 640 bytes at 5 GB/s would take 130 ns, so delivery is still six times its roofline,
-and 1.6 to 2 cores for 2,000,000 batteries. Halving the session needs 32-bit times and indexes throughout, with comparisons that survive their overflow.
+and 1.6 to 2 cores for 2,000,000 batteries. Halving the session needs 32-bit times and indexes throughout, with comparisons that survive their overflow. [A later measurement](hub-cost.md#what-stands-in-the-way) found that it would gain only about 5%.
 
 **Not done: skipping regions in a tick.** At 2,000,000 connections the whole tick was 3% of a gateway, mostly for results and rosters that had changed. At this rate of instructions, most regions have such work.
 

@@ -73,7 +73,7 @@ A battery-second of `stress` has about 1.1 reads, 0.45 writes and 3.3 TCP segmen
 So the gateway is within twice its floor, and half of its thread is the kernel. The Java floor is an estimate. Going further needs fewer packets, which changes the
 protocol or the 3.25 s in which a battery notices a dead gateway, or compiled code at the start.
 
-**Behind hubs** a status and a reading take 0.65 to 0.75 µs in a single-threaded benchmark with 100,000 batteries: 0.13 for prefetching the sessions, and under
+[hub-cost.md](hub-cost.md) has later figures for hubs. **Behind hubs** a status and a reading take 0.65 to 0.75 µs in a single-threaded benchmark with 100,000 batteries: 0.13 for prefetching the sessions, and under
 0.08 for each of 35 other methods. Default inlining or trap limits gave 0.60. Decoding each integer with one load saved 0.02, and was not kept.
 
 **Other roles** took 1.8 cores in the first run: dispatch 0.8, settlers 0.36, metering 0.33 and api 0.28. A metering follower's thread takes 22 ms a second for 140 wake-ups,
@@ -108,6 +108,28 @@ could crash the process, so it works only with the one build that it knows, and 
 | `READ_CIPHER_OFFSET` | The load of the context in `tls_open_record` |
 | `BUFFER_OFFSET` | `BIO_get_data` |
 | `SSL_BYTES`, `CIPHER_BYTES` | The argument of `OPENSSL_malloc` in `SSL_new` and in `SSLAEADContext::Create` |
+
+No prefetch without that layout keeps the gain. One run of `stress` had gateways with about 12,800 connections each and these variants. `UseSystemMemoryBarrier` removes the fence from JNI calls.
+
+| Prefetch | Node thread, µs for a battery-second |
+|---|---|
+| **The structures**; the same with `UseSystemMemoryBarrier` | 15.1; 15.3 |
+| None, on two gateways | 17.0, 16.6 |
+| The getters `getMaxWrapOverhead` and `bioLengthByteBuffer`, with that option | 16.7 |
+| The first word behind both public pointers, and then `getMaxWrapOverhead`, with that option | 16.6 |
+
+A getter reads only the start of each structure, and none reaches the cipher for reading. So `TlsPrefetcher` stays, for a tenth of the thread. Deleting it changes no behaviour.
+
+## Fixed costs with 330 regions
+
+A gateway with 12,200 connections at 6,000 instructions a minute took 18 µs of its node thread for a battery-second: sockets 38%, TLS 10%, the batteries' Java 25%, and 27% for node links, timers, regions and wake-ups.
+On separate hosts and without any instruction, `send` alone was 32% of the thread, for the one write in 3 s that the protocol requires. Three changes followed. Each is smaller than the noise between runs, so only its share of the profile before is known.
+
+| Change | Share before |
+|---|---|
+| A slice orders the waiting regions once, instead of searching them after each region | 3% |
+| Deferred writes are in a timing wheel, instead of an array that each tick reads | 0.9% |
+| A commit prefetches its connections in passes, their packet ids lie beside them, and submissions take their slots in rotation | 7% without instructions, of which only a part can go |
 
 ## Wrong guesses
 

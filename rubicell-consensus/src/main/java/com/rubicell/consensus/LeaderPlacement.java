@@ -55,6 +55,9 @@ final class LeaderPlacement {
   /** They then cause no handover for this long, since a successor would have the same work. */
   private static final long WORK_HOLD_NANOS = 30_000_000_000L;
 
+  /** A choice among successors costs no handover, so it needs only 5 ms of the 25. */
+  private static final int SUCCESSOR_MARGIN_DIVISOR = 5;
+
   /** The follower that should lead, and the reason for the log. */
   record Handover(int successor, String reason) {}
 
@@ -158,16 +161,17 @@ final class LeaderPlacement {
 
   /**
    * Returns the eligible voter with the shortest service time, or {@link ReplicaState#NO_REPLICA}.
-   * Among those that are not clearly different it is the first in cyclic order.
+   * Among those that are nearly equal it is the first in cyclic order.
    */
   int findBestPeer(IntPredicate isEligible) {
     int bestPeer = ReplicaState.NO_REPLICA;
     long bestMillis = Long.MAX_VALUE;
+    int marginMillis = state.options.getSlowRoundTripMillis() / SUCCESSOR_MARGIN_DIVISOR;
     for (int offset = 1; offset < state.replicas.size(); offset++) {
       int peer = (state.self + offset) % state.replicas.size();
       if (state.getMembership().hasVoter(peer)
           && isEligible.test(peer)
-          && isClearlyBetter(peer, bestMillis)) {
+          && computeServiceMillis(peer) < bestMillis - marginMillis) {
         bestPeer = peer;
         bestMillis = computeServiceMillis(peer);
       }

@@ -30,10 +30,10 @@ public final class LeaderTracker {
   private static final long API_WATCH_INTERVAL_NANOS = 25_000_000;
 
   /**
-   * A healthy shard's followers get one of this many watches from a gateway, which is within the
+   * A healthy journal's followers get one of this many watches from a gateway, which is within the
    * lifetime of a report. Answering 180 gateways would otherwise be most of their work.
    */
-  private static final int SHARD_FOLLOWER_WATCH_INTERVAL = 4;
+  private static final int FOLLOWER_WATCH_INTERVAL = 4;
 
   private static final long LEADER_TIMEOUT_NANOS = 1_000_000_000;
 
@@ -137,7 +137,7 @@ public final class LeaderTracker {
     int members =
         Membership.createBitmap(environment.listReplicas(journal.settingsReplicas))
             | journal.membership.getAllVoters();
-    int skipped = selectSkippedFollowers(journalId, journal);
+    int skipped = selectSkippedFollowers(journal);
     long probeNanos = journal.links.recordProbe(members, journal.membership, skipped);
     boolean isConnected = journal.links.reachesMajority();
     if (!LeaderPlacement.isLatencySensitive(environment.getNodeId())) {
@@ -167,10 +167,10 @@ public final class LeaderTracker {
   }
 
   /** Returns a bitmap, which is empty unless the leader is responsive. */
-  private int selectSkippedFollowers(int journalId, TrackedJournal journal) {
-    if (journalId == JournalIds.DISPATCH
+  private int selectSkippedFollowers(TrackedJournal journal) {
+    if (journal.serviceMillis > 0
         || environment.getNodeId().role() != NodeRole.GATEWAY
-        || journal.watchCount++ % SHARD_FOLLOWER_WATCH_INTERVAL == 0
+        || journal.watchCount++ % FOLLOWER_WATCH_INTERVAL == 0
         || journal.leader == null) {
       return 0;
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -159,6 +160,33 @@ class LeaderPlacementTest {
     delayNode(leader.nodeId, 30);
     delayNode(cluster.getPeer(leader, 1).nodeId, 20);
     assertSingleHandover(cluster.getPeer(leader, 2), 1_000);
+  }
+
+  @Test
+  void slowLeaderPrefersAFollowerThatIsOnlySlightlyFaster() {
+    delayNode(leader.nodeId, 40);
+    delayNode(cluster.getPeer(leader, 1).nodeId, 6);
+    assertSingleHandover(cluster.getPeer(leader, 2), 1_300);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10", "40, 40"})
+  void gatewayWatchesAFollowerLessOftenWhileItsLeaderIsPrompt(int delayMillis, int expectedCount) {
+    NodeId gateway = NodeId.parse("gateway-0");
+    NodeId follower = cluster.getPeer(leader, 1).nodeId;
+    cluster.network.setLinkDelay(gateway, leader.nodeId, Duration.ofMillis(delayMillis));
+    cluster.runForMillis(1_000);
+    var watchCount = new AtomicInteger();
+    cluster.network.addFilter(
+        (source, destination, _) -> {
+          watchCount.addAndGet(source.equals(gateway) && destination.equals(follower) ? 1 : 0);
+          return true;
+        });
+
+    cluster.runForMillis(8_000);
+
+    assertEquals(expectedCount, watchCount.get());
+    assertEquals(List.of(), getHealth(gateway).unreachableReplicas());
   }
 
   @Test

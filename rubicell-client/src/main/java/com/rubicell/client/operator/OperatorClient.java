@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +32,14 @@ public final class OperatorClient {
   private static final Duration MAX_NEW_REQUEST_AGE = Duration.ofSeconds(5);
 
   private final ApiClient apiClient;
+  private final EndpointSelector endpoints;
   private final Map<String, Integer> openCountsById = new ConcurrentHashMap<>();
   private final SequenceAssigner sequences = new SequenceAssigner();
   private @Nullable OrderedSubmission lastSubmission;
 
   public OperatorClient(ApiClient apiClient) {
     this.apiClient = apiClient;
+    endpoints = new EndpointSelector(apiClient.getEndpoints());
   }
 
   /**
@@ -179,12 +182,13 @@ public final class OperatorClient {
     boolean mayBeRepetition =
         openCountsById.merge(instructionId, 1, Integer::sum) > 1
             || issuedAt.isBefore(Instant.now().minus(MAX_NEW_REQUEST_AGE));
+    var isAccepted = new AtomicBoolean();
     var submission =
         new OrderedSubmission(
             instruction,
             isImmediateCease,
-            apiClient.getEndpoints(),
-            (endpoint, body) -> getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT),
+            endpoints.selectOrder(),
+            (endpoint, body) -> sendAttempt(endpoint, body, isAccepted),
             RESOLUTION_TIMEOUT);
     CompletableFuture<InstructionResult> result = submission.startAfter(lastSubmission);
     // An invalid id in `after` would make the next request invalid too.
@@ -202,6 +206,20 @@ public final class OperatorClient {
                   : outcome;
             })
         .copy();
+  }
+
+  private CompletableFuture<ApiResponse> sendAttempt(
+      URI endpoint, byte[] body, AtomicBoolean isAccepted) {
+    CompletableFuture<ApiResponse> attempt =
+        getConnection(endpoint).postJson(body, ATTEMPT_TIMEOUT);
+    var _ =
+        attempt.thenAccept(
+            response -> {
+              if (response.status() == 200 && !isAccepted.getAndSet(true)) {
+                endpoints.recordFirstAnswer(endpoint);
+              }
+            });
+    return attempt;
   }
 
   private ApiConnection getConnection(URI endpoint) {

@@ -68,7 +68,7 @@ final class StopExpediter {
       overdueStopsBySource.remove(source);
       return;
     }
-    var timeSlice = new TimeSlice();
+    var timeSlice = new TimeSlice(0);
     for (QueuedSubmission stop : stops) {
       if (!timeSlice.isExhausted()
           && !(floods.isPaused() && floods.isInFlood(stop))

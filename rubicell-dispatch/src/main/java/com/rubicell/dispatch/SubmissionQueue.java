@@ -42,7 +42,8 @@ final class SubmissionQueue {
 
   private final Runnable timeSliceScheduler = this::scheduleTimeSlice;
 
-  private TimeSlice timeSlice = new TimeSlice();
+  private TimeSlice timeSlice = new TimeSlice(0);
+  private long timeSliceDueNanos;
   private @Nullable Runnable batchCompletion;
   private boolean isTimeSliceScheduled;
   private boolean isBatchOpen;
@@ -212,7 +213,7 @@ final class SubmissionQueue {
       if (fleetChanges.delaysSubmission(item.getSubmission(), timeMillis)) {
         fleetChanges.startDueChanges();
         isTimeSliceScheduled = true;
-        log.schedule(RETRY_DELAY_NANOS, timeSliceStarter);
+        scheduleTimeSliceAfter(RETRY_DELAY_NANOS);
         return;
       }
       Optional<Cost> snapshotCost = processor.startDivision(item, timeMillis, this::finishDivision);
@@ -238,14 +239,18 @@ final class SubmissionQueue {
   }
 
   private void scheduleTimeSlice() {
-    log.schedule(
-        log.canUseReserve() ? MIN_PAUSE_NANOS + timeSlice.getPauseNanos() : RETRY_DELAY_NANOS,
-        timeSliceStarter);
+    scheduleTimeSliceAfter(
+        log.canUseReserve() ? MIN_PAUSE_NANOS + timeSlice.getPauseNanos() : RETRY_DELAY_NANOS);
+  }
+
+  private void scheduleTimeSliceAfter(long delayNanos) {
+    timeSliceDueNanos = log.getMonotonicNanos() + delayNanos;
+    log.schedule(delayNanos, timeSliceStarter);
   }
 
   private void startTimeSlice() {
     isTimeSliceScheduled = false;
-    timeSlice = new TimeSlice();
+    timeSlice = new TimeSlice(log.getMonotonicNanos() - timeSliceDueNanos);
     if (log.canUseReserve()) {
       ready.interleaveCallers();
     }

@@ -15,11 +15,23 @@ final class TimeSlice {
   private static final long PAUSE_NANOS_PER_LEVEL = 20;
 
   /** Ends a slice whose decisions cost more than their counts suggest, as with cold caches. */
-  private static final long MAX_ELAPSED_NANOS = 3_000_000;
+  private static final long MIN_TIMEOUT_NANOS = 3_000_000;
+
+  private static final long MAX_TIMEOUT_NANOS = 8_000_000;
+
+  private final long timeoutNanos;
 
   private long elapsedNanos;
   private long setpointCount;
   private long levelCount;
+
+  /**
+   * A slice that other tasks have delayed by {@code latenessNanos} may take as long, so that a
+   * backlog gets about half of a saturated thread.
+   */
+  TimeSlice(long latenessNanos) {
+    timeoutNanos = Math.clamp(latenessNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  }
 
   void addCost(InstructionProcessor.Cost cost) {
     setpointCount += SetpointBudget.addOverhead(cost.setpointCount());
@@ -30,7 +42,7 @@ final class TimeSlice {
   boolean isExhausted() {
     return setpointCount >= MAX_SETPOINT_COUNT
         || levelCount >= MAX_LEVEL_COUNT
-        || elapsedNanos >= MAX_ELAPSED_NANOS;
+        || elapsedNanos >= timeoutNanos;
   }
 
   long getPauseNanos() {

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 final class ReceiveQueue {
   private static final long POLL_INTERVAL_MICROS = 1_000;
 
-  /** After this many, the replicas' and api nodes' sockets are read first. */
-  private static final int MAX_TASKS_PER_POLL = 512;
+  /** After this long, the replicas' and api nodes' sockets are read first. */
+  private static final long MAX_POLL_NANOS = 2_000_000;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
@@ -57,9 +57,9 @@ final class ReceiveQueue {
 
   private void pollTasks() {
     int waitingCount = taskCount.addAndGet(-finishedCount);
-    finishedCount = Math.min(waitingCount, MAX_TASKS_PER_POLL);
-    if (finishedCount > 0) {
-      taskRunner.accept(this::runPolledTasks);
+    finishedCount = 0;
+    if (waitingCount > 0) {
+      taskRunner.accept(() -> runPolledTasks(waitingCount));
     }
     if (waitingCount > 0 && !nodeThread.isShuttingDown()) {
       nodeThread.schedule(
@@ -70,9 +70,11 @@ final class ReceiveQueue {
   }
 
   /** They are one task, so that they share their flushes and wake-ups. */
-  private void runPolledTasks() {
-    for (int i = 0; i < finishedCount; i++) {
+  private void runPolledTasks(int waitingCount) {
+    long endNanos = System.nanoTime() + MAX_POLL_NANOS;
+    do {
+      finishedCount++;
       tasks.remove().run();
-    }
+    } while (finishedCount < waitingCount && System.nanoTime() - endNanos < 0);
   }
 }

@@ -87,6 +87,8 @@ public final class SplitWarmUp {
           0,
           timeMillis);
     }
+    // A new leader decodes its predecessor's setpoints.
+    var _ = split.decodeSetpoints(0);
     // The link threads select each gateway's setpoints like this.
     int[] offsets =
         random.ints(random.nextInt(1, BATTERIES_PER_REGION), 0, BATTERIES_PER_REGION).toArray();

@@ -34,12 +34,36 @@ public final class DictionaryEncoder {
   }
 
   private void findCodes(int[] values, int start, int count) {
+    if (lookUpFirstSlots(slots, values, start, count, codes)) {
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      if (codes[i] < 0) {
+        codes[i] = findOrAddCode(values[start + i], computeSlot(values[start + i]));
+      }
+    }
+  }
+
+  /**
+   * Sets the codes of the values that are in their first slot, and a negative one for any other.
+   * Returns whether there is no other. A branch or call would keep the arrays out of registers.
+   */
+  private static boolean lookUpFirstSlots(
+      long[] slots, int[] values, int start, int count, int[] codes) {
+    int allCodes = 0;
     for (int i = 0; i < count; i++) {
       int value = values[start + i];
-      int slot = (value * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
-      long code = (slots[slot] ^ ((long) value << Integer.SIZE)) - 1;
-      codes[i] = code >>> SLOT_BITS == 0 ? (int) code : findOrAddCode(value, slot);
+      long slot = slots[computeSlot(value) & (slots.length - 1)];
+      int difference = (int) (slot >> Integer.SIZE) ^ value;
+      int code = ((int) slot - 1) | ((difference | -difference) >> 31);
+      codes[i] = code;
+      allCodes |= code;
     }
+    return allCodes >= 0;
+  }
+
+  private static int computeSlot(int value) {
+    return (value * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
   }
 
   private int findOrAddCode(int value, int firstSlot) {

@@ -98,3 +98,10 @@ so they lengthen it instead. A gateway still repeats an unanswered upload of rea
 
 On a local cluster of 150,000 batteries, `tc` limited an empty replica's connections to 10 Mbit/s. At `e105f15` it was not ready after
 100 s and 123 MB. It is now ready after 20 s and 23 MB.
+
+## The choice of a successor
+
+With one site lost and two of the three remaining hosts short of CPU time, the leadership moved to the other starved host, and only 3 s later to the healthy one. A successor had to be 25 ms faster than the next
+in cyclic order, and a stalling host adds less than that to a mean round trip. That margin protects against needless handovers, but choosing between successors costs none, so it is now 5 ms. The replicas' logs were lost, so this cause is inferred.
+
+In the same run the operator client used only its first two api nodes, of which one was silent and the other starved. It now keeps the node that answered first, and rotates the second copy.

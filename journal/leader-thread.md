@@ -259,4 +259,60 @@ Runs at 4,000,000 and 8,000,000 batteries gave no result, because their imports 
 ### A cold successor
 
 On separate hosts, a leader handed over in the middle of a burst. Its successor's first 20 splits took 5 ms on average and up to 33, and the next 50 about 2, against 0.3 later. About 25 acknowledgements took 500 to 578 ms. Probably the warm-up's
-compiled code does not survive the real fleet's branches. Followers could repeat one applied instruction's split each second and discard it. That was not built.
+compiled code does not survive the real fleet's branches. That guess was wrong; see below.
+
+## Cold code, wake-ups and the heap
+
+### Why a successor was cold
+
+A follower's compilation log, at 2,000,000 batteries, showed the cause. At its election the innermost loops of the split (`limitSetpoints`, `addValues`, `writeBlock`) were still in profiling code, whose counters the parallel
+loop's threads share. The warm-up had queued them for the optimizing compiler. But that compiler has the lowest priority and a long queue at start-up, and the JVM drops a queued method that has not run for 50 ms. Only about 70 compiled methods were
+discarded at the election, and one of them in the split: a descending loop that failed its check of the limit.
+
+| Option | Result |
+|---|---|
+| **Keep queued methods (`TieredCompileTaskTimeout`), and unused code (`-UseCodeCacheFlushing`)** | Chosen. The log put the flushing of unused code at 24 to 44 major collections, which a follower reaches within hours |
+| Thresholds scaled by 0.1, without speculation | At 180,000 batteries the new leader's thread fell from 260 to 230 ms a second, but the replicas compiled with 2 cores for over 20 s after they were ready |
+| Only the first compiler | The same node thread as the default in the first 20 s, at that size. So the thread's fixed cost is wake-ups and cache misses, and not the quality of the code |
+| Followers repeat real splits | Not needed, and it would put tasks of several milliseconds on the path of a commit |
+
+These were single runs on four busy CPUs.
+
+On separate hosts without the fix, a new leader's sixth instruction was fleet-wide and took 119 ms. The next 80 took 1 ms each, but queued for up to 300. A time slice of 3 ms alternated with about 15 ms of other tasks, by inference from those rates.
+A slice now lasts as long as other tasks have delayed it, up to 8 ms, and a poll of the link threads ends after 2 ms instead of 512 messages.
+
+### Wake-ups
+
+On those hosts a quarter of the node thread's samples were in `epoll_wait` and `recv`. The savings are counts, and were not timed separately.
+
+| Change | Saves, with 168 gateways |
+|---|---|
+| Grants are confirmed by the regular round of heartbeats | About 80 of 180 rounds a second, each of eight messages |
+| Each link thread is woken once, at the end of a task | Up to 168 wake-ups in a round of grants |
+| The worker's results join the poll of the link threads, which is 1 ms instead of 0.5 | Up to 1,680 and 1,000 wake-ups a second |
+| A gateway with a prompt leader probes followers every 800 ms | 630 of each follower's 840 probes a second. It came after the runs below |
+
+### Result
+
+`LeaderBenchmark` at 2,000,000 batteries, `19f9d706` against the first three changes above, with the compiler options, the [higher bound of floods](floods.md#the-bound-was-too-low-for-large-fleets) and the smaller heap.
+They alternated, two benchmarks at once on 16 CPUs each of an idle machine. The site was lost for 10 s. One earlier run reached the script's time limit, which included its import.
+
+| Regions; lost replicas | Commit | Node thread before the fault | Longest task before it, ms | Longest acknowledgement after the loss; after the return | Over 500 ms, of 2,480 |
+|---|---|---|---|---|---|
+| 330; the leader | Earlier | 39%, 41% | 30, 23 | 217, 243; 389, 365 | 0, 0 |
+| | Later | 42%, 36%, 35% | 29, 13, 12 | 236, 256, 292; 405, 494, 654 | 0, 0, 12 |
+| 40; two followers | Earlier | 45%, 43%, 47% | 11, 10, 11 | 258, 222, 350; 415, 570, 418 | 0, 12, 0 |
+| | Later | 40%, 40%, 39% | 23, 22, 10 | 177, 224, 247; 699, 339, 447 | 22, 0, 0 |
+
+The benchmark's phases begin a second early, so with 330 regions these are mostly not the instructions of the election itself. The link threads stayed at 1.0 to 1.2 cores. In the 7 s of the return, the node thread waited 0.9 to 1.7 s for a CPU.
+
+### The heap
+
+A follower's live data is 303 MB at 2,000,000 batteries, of which 182 are encoded batteries and cached entries. A new leader with 12 gateways had 620 to 680 MB after its collections, and allocated 300 MB a second. The reservation is now 550 bytes
+for each battery instead of 800, and grows only once live data is four fifths of it. The leader's resident memory was 1.43 to 1.51 GB in all six later runs, against about 2.0.
+
+### The fleet-wide split
+
+In one process with 330 regions it takes 32 ms of CPU time in the parallel loop, and 4 ms outside it. Half of the first is encoding, and a quarter is moving setpoints, which mispredicts a branch for most batteries.
+Encoding 2,000,000 values took 11.1, 11.2 and 12.3 ms with a branch and a call in the loop, 10.4, 10.9 and 11.5 with a list of misses, and 8.6, 8.6 and 10.3 with a flag for the block, which was kept.
+Reading those values once takes about 1 ms.

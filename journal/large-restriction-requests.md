@@ -19,7 +19,7 @@ The first entry costs a copy of its bytes. It obliges any leader to append the p
 
 ## Costs
 
-- A reader can see some parts for about a second. No guarantee starts until all are applied, so the feed still has one event for an addition.
+- A reader can see some parts for about a second. The regions are verified once, after the last part.
 - Other administrative commands wait for that second. The journal holds the rows twice.
 - The leader does not decode the ids to order conflicting commands, so a large request conflicts with any other change of restrictions. The api node then repeats it with a new ticket.
-- One restriction that names 100,000 batteries is still one part, and the guarantee still visits every row in one task.
+- One restriction that names 100,000 batteries is still one part.

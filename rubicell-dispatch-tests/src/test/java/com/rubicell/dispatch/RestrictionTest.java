@@ -261,16 +261,13 @@ final class RestrictionTest {
         List.of(1, 999, 1_000, 1_000, 1_000, 1_000, 501),
         listAdditions().stream().map(part -> part.restrictions().size()).toList());
     assertTrue(instructionIndex < answer.index());
-    var event = (DispatchEvent.RestrictionsChanged) fixture.listEvents().getLast().event();
-    assertEquals(5_500, event.restrictionCount());
     assertEquals(
-        addition.restrictions().stream()
-            .skip(1)
-            .map(Restriction::restrictionId)
-            .sorted()
-            .limit(100)
-            .toList(),
-        event.restrictions().stream().map(row -> row.restriction().restrictionId()).toList());
+        List.of(1, 1_999, 1_000, 1_000, 1_000, 501),
+        fixture.listEvents().stream()
+            .map(DispatchReply.EventStatus::event)
+            .filter(DispatchEvent.RestrictionsChanged.class::isInstance)
+            .map(event -> ((DispatchEvent.RestrictionsChanged) event).restrictionCount())
+            .toList());
   }
 
   @Test

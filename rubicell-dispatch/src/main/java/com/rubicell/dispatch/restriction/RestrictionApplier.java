@@ -7,9 +7,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionGuarantee;
-import java.util.Collection;
 import java.util.List;
-import java.util.TreeMap;
 
 /** Applies the entries about restrictions that the operator's feed reports. */
 public final class RestrictionApplier {
@@ -20,36 +18,24 @@ public final class RestrictionApplier {
 
   public static void applyGuarantee(
       DispatchState state, EntryHeader header, RestrictionGuarantee guarantee) {
-    List<StoredRestriction> guaranteed = state.getRestrictions().applyGuarantee(header, guarantee);
-    var firstById = new TreeMap<String, StoredRestriction>();
-    for (StoredRestriction stored : guaranteed) {
-      if (firstById.size() < MAX_LISTED_COUNT) {
-        firstById.put(stored.getId(), stored);
-      } else if (stored.getId().compareTo(firstById.lastKey()) < 0) {
-        firstById.pollLastEntry();
-        firstById.put(stored.getId(), stored);
-      }
-    }
     addEvent(
         state,
         header,
         /* isEnd= */ false,
-        guaranteed.size(),
-        firstById.values(),
+        state.getRestrictions().applyGuarantee(header, guarantee),
         guarantee.atRisk());
   }
 
   public static void applyEnd(DispatchState state, EntryHeader header, RestrictionEnd end) {
-    List<StoredRestriction> ended = state.getRestrictions().applyEnd(header, end);
-    addEvent(state, header, /* isEnd= */ true, ended.size(), ended, List.of());
+    addEvent(
+        state, header, /* isEnd= */ true, state.getRestrictions().applyEnd(header, end), List.of());
   }
 
   private static void addEvent(
       DispatchState state,
       EntryHeader header,
       boolean isEnd,
-      int restrictionCount,
-      Collection<StoredRestriction> restrictions,
+      List<StoredRestriction> restrictions,
       List<EnergyDeficit> deficits) {
     if (restrictions.isEmpty()) {
       return;
@@ -61,7 +47,7 @@ public final class RestrictionApplier {
             header.timeMillis(),
             new RestrictionsChanged(
                 isEnd,
-                restrictionCount,
+                restrictions.size(),
                 restrictions.stream()
                     .limit(MAX_LISTED_COUNT)
                     .map(StoredRestriction::summarize)

@@ -146,6 +146,10 @@ public final class RestrictionEnforcer {
     if (round != null
         && round.finishedRegions().cardinality() == regionCount
         && log.canUseReserve()) {
+      for (long index : ledger.listIntermediateIndexes(round.lastIndex())) {
+        log.appendEntry(
+            new RestrictionGuarantee(index, timeMillis + leaseMillis, List.of()), timeMillis);
+      }
       lastGuaranteeIndex =
           log.appendEntry(
               new RestrictionGuarantee(round.lastIndex(), timeMillis + leaseMillis, round.atRisk()),

@@ -34,6 +34,7 @@ public final class RestrictionLedger {
   private static final long RETENTION_MILLIS = 24 * 3_600_000L;
 
   private static final int MAX_EXPIRY_COUNT_PER_ENTRY = 500;
+  private static final int GUARANTEE_RESTRICTION_COUNT = 1_000;
 
   private final Fleet fleet;
   private final NavigableMap<String, Node> nodeById = new TreeMap<>();
@@ -133,11 +134,31 @@ public final class RestrictionLedger {
     return nodeById.tailMap(afterId, false).values().stream().map(node -> node.stored);
   }
 
-  /** Returns nothing while parts are pending, so that they share one guarantee. */
+  /** Returns nothing while parts are pending, so that the regions are verified once. */
   Optional<Long> findLastUnguaranteedIndex() {
     return Optional.ofNullable(unguaranteedNodes.peekLast())
         .filter(_ -> !hasPendingParts())
         .map(node -> node.stored.index());
+  }
+
+  /**
+   * Returns the additions before {@code lastIndex} that need a guarantee of their own, so that none
+   * covers many more than {@link #GUARANTEE_RESTRICTION_COUNT} restrictions.
+   */
+  List<Long> listIntermediateIndexes(long lastIndex) {
+    List<Long> indexes = new ArrayList<>();
+    long previousIndex = 0;
+    int count = 0;
+    for (Node node : unguaranteedNodes) {
+      long index = node.stored.index();
+      if (index != previousIndex && index <= lastIndex && count >= GUARANTEE_RESTRICTION_COUNT) {
+        indexes.add(previousIndex);
+        count = 0;
+      }
+      previousIndex = index;
+      count++;
+    }
+    return indexes;
   }
 
   public boolean hasPendingParts() {
@@ -247,9 +268,7 @@ public final class RestrictionLedger {
     return ended;
   }
 
-  /**
-   * Returns the restrictions that the entry has guaranteed, in an order that differs by replica.
-   */
+  /** Returns the restrictions that the entry has guaranteed. */
   public List<StoredRestriction> applyGuarantee(
       EntryHeader header, RestrictionGuarantee guarantee) {
     List<StoredRestriction> guaranteed = new ArrayList<>();
@@ -259,6 +278,7 @@ public final class RestrictionLedger {
       node.stored = node.stored.withGuarantee(header.index(), guarantee.guaranteedMillis());
       guaranteed.add(node.stored);
     }
+    guaranteed.sort(Comparator.comparing(StoredRestriction::getId));
     return guaranteed;
   }
 

@@ -105,3 +105,8 @@ With one site lost and two of the three remaining hosts short of CPU time, the l
 in cyclic order, and a stalling host adds less than that to a mean round trip. That margin protects against needless handovers, but choosing between successors costs none, so it is now 5 ms. The replicas' logs were lost, so this cause is inferred.
 
 In the same run the operator client used only its first two api nodes, of which one was silent and the other starved. It now keeps the node that answered first, and rotates the second copy.
+
+## Skipped probes
+
+While its leader is prompt, a gateway probes the followers only in every fourth round. **Wrong guess:** that this only delays the detection of a follower's failure. A gateway that lost every replica for 0.8 s had missed four answers of the leader
+and three of each follower, so it reported a cut from the leader alone, and the leader handed over. A skipped probe now counts as lost when the leader's is.

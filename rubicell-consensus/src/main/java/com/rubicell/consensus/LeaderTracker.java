@@ -137,6 +137,9 @@ public final class LeaderTracker {
     int members =
         Membership.createBitmap(environment.listReplicas(journal.settingsReplicas))
             | journal.membership.getAllVoters();
+    if (journal.leader != null && !journal.links.hasAnswered(journal.leader.index())) {
+      journal.links.countSkippedProbe();
+    }
     int skipped = selectSkippedFollowers(journal);
     long probeNanos = journal.links.recordProbe(members, journal.membership, skipped);
     boolean isConnected = journal.links.reachesMajority();

@@ -30,6 +30,7 @@ final class RoundTripMeter {
   private final int[] roundTripsMillis;
   private final int[] unansweredCounts;
   private long slowNanos;
+  private int skippedReplicas;
 
   /** The replicas that got the last probe, as a bitmap. */
   private int members;
@@ -59,6 +60,7 @@ final class RoundTripMeter {
   long recordProbe(int members, Membership membership, int skipped) {
     this.members = members;
     this.membership = membership;
+    skippedReplicas = skipped;
     for (int replica = 0; replica < replicas.size(); replica++) {
       if (unansweredCounts[replica] == MAX_UNANSWERED_PROBES) {
         roundTripsMillis[replica] = UNREACHABLE_MILLIS;
@@ -78,6 +80,21 @@ final class RoundTripMeter {
       roundTripsMillis[replica] = (int) roundTripMillis;
       unansweredCounts[replica] = 0;
     }
+  }
+
+  /**
+   * Counts the last probe as lost for the replicas that did not get it. A cut from all replicas
+   * would otherwise appear first as a cut from the others.
+   */
+  void countSkippedProbe() {
+    for (int replica = 0; replica < replicas.size(); replica++) {
+      unansweredCounts[replica] += skippedReplicas >> replica & 1;
+    }
+    skippedReplicas = 0;
+  }
+
+  boolean hasAnswered(int replica) {
+    return unansweredCounts[replica] == 0;
   }
 
   /** Returns the bitmap of the replicas that have answered their last probe, and are not slow. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +168,23 @@ class LeaderPlacementTest {
     delayNode(leader.nodeId, 40);
     delayNode(cluster.getPeer(leader, 1).nodeId, 6);
     assertSingleHandover(cluster.getPeer(leader, 2), 1_300);
+  }
+
+  /** The cut starts in each of the rounds in which the gateways skip the followers. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600})
+  void gatewaysThatBrieflyLoseEveryReplicaCauseNoHandover(int startMillis) {
+    cluster.runForMillis(startMillis);
+    for (int cutMillis = 600; cutMillis <= 1_000; cutMillis += 200) {
+      cluster.network.isolateNodes(
+          nodes.stream()
+              .filter(node -> node.role() == NodeRole.GATEWAY)
+              .collect(Collectors.toSet()));
+      cluster.runForMillis(cutMillis);
+      cluster.network.unblockAllLinks();
+      cluster.runForMillis(4_000 - cutMillis);
+    }
+    assertTermStays(1);
   }
 
   @ParameterizedTest

@@ -50,6 +50,7 @@ class MinimumSetpointTest {
                 points.watts());
     long startMillis = cluster.requireAccepted(request).startMillis();
     var level = new Profile(startMillis, points.offsetsMillis(), points.watts());
+    cluster.runForMillis(10); // An acceptance can precede the setpoints.
     for (int second = startSecond + 1; second < 1_000; second++) {
       fixture.runUntil(second);
       long watts = level.computeWatts(fixture.getNowMillis());

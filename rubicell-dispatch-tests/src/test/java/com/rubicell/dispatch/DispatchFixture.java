@@ -79,6 +79,9 @@ public final class DispatchFixture implements BatterySink {
   boolean dropsSetpoints;
   boolean dropsRenewals;
 
+  /** Whether renewals follow each connection's phase in a 3 s cycle of PUBACKs, as on a real gateway. */
+  boolean batchesAcknowledgements;
+
   /** Applies to the replicas that start from now on. */
   int firstAlgorithmVersion;
 
@@ -461,6 +464,11 @@ public final class DispatchFixture implements BatterySink {
                           renewal.holdUntilUptimeMillis(),
                           ConfirmationResult.EXPIRED));
     }
+  }
+
+  @Override
+  public boolean isWriteImminent(BatterySession session) {
+    return batchesAcknowledgements && (session.getHandle() + getUptimeMillis() / 1000) % 3 == 0;
   }
 
   @Override

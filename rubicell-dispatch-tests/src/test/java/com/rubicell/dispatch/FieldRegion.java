@@ -83,6 +83,7 @@ final class FieldRegion {
   /** Connects the batteries, and lets the gateways observe their homes. */
   FieldRegion(long seed, int batteryCount, BatteryModel model, boolean hasHomes) {
     fixture = new DispatchFixture(seed);
+    fixture.batchesAcknowledgements = true;
     random = new SplittableRandom(seed);
     gateways.add(fixture.gateway);
     while (gateways.size() < GATEWAY_COUNT) {

@@ -50,7 +50,8 @@ record Service(int level) {
    * give the right number of running batteries at each time.
    */
   private static int estimateRemainingLease(int offset) {
-    int age = ((offset * 0x6A09E667) >>> 22) * DeliveryTiming.LEASE_SCALE / 1024 * 2 / 9;
+    // Renewals share the writes of PUBACKs, so the ages are up to a fifth of the default timeout.
+    int age = (offset * 0x6A09E667) >>> 22;
     return DeliveryTiming.LEASE_SCALE - DeliveryTiming.computeLeaseStagger(offset) - age;
   }
 }

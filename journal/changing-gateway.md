@@ -19,15 +19,18 @@ Each is the root mean square of the true output's error in the worst window of 1
 | The released output was frozen while batteries were missing, which hid the others' homes | What the missing homes were last known to give | `HomeEstimate` keeps that, and reduces it as they return | 8%, all back in 14 s | 2.0% | 1.4% |
 | A battery that was held at 0 W and went offline caused no re-split, although its home was released | Which held batteries are reachable | The check counts only those | 8%, all back in 30 s | 3.9% | 2.6% |
 
-The rows were built in this order, and each "before" includes the rows above it. The second row made its case visible, and the fourth row's case was 1.1% at the start, so that case has not improved overall:
-its final figure is 1.2%. The last cause probably also explains a `max_setpoint_wait_ms` of 60 s in `evening`, which is the time to the next rotation.
+The rows were built in this order, and each "before" includes the rows above it. The last cause probably also explains a `max_setpoint_wait_ms` of 60 s in `evening`, which is the time to the next rotation.
 
-| Level, and the last battery's return | At the start | Now |
-|---|---|---|
-| 40%, 14 s | 1.2% | 0.3% |
-| 40%, 30 s | 5.2% | 0.5% |
-| Import of 15%, 14 s | 2.9% | 0.9% |
-| 8%, 14 s | 1.1% | 1.2% |
+The final build ran on 12 new seeds, with renewals in the cycle of PUBACKs. The first column has the tuning seeds and one phase of renewals, so the two are not strictly alike.
+
+| Level, and the last battery's return | At the start | Now | Its worst seed |
+|---|---|---|---|
+| 40%, 14 s | 1.2% | 0.4% | 0.7% |
+| 40%, 30 s | 5.2% | 0.55% | 1.1% |
+| Import of 15%, 14 s | 2.9% | 0.7% | 1.4% |
+| 8%, 14 s | 1.1% | 0.6% | 1.2% |
+| 8%, 30 s | Not run | 2.6% | 4.6% |
+| 8%, moving back for 100 s | 0.4% | 0.3% | 0.7% |
 
 ## When a lease ends
 
@@ -49,6 +52,11 @@ they had covered, for batteries that no roster lists.
 
 The homes of batteries whose leases have ended are released, and nobody measures them. Each differs from the mean by about 730 W, added in squares. With 270 of them, that is 12 kW, or 2% of a level of 8% in 1,500 batteries,
 which is what the simulation shows. The gateway that knew each home's last power is gone.
+
+At such a level those homes are also a quarter of the output. They start within a second, while the batteries that make room for them ramp down from half of their power, so the region is about 4% above its level for 4 s.
+
+The figures above were first measured with all leases renewed in one phase, and the loss at a lucky second: at the other three, 0.5% was 1.4% to 1.7%. A real gateway renews with each connection's PUBACKs, which spreads
+the phases. With that in the simulation, and four new seeds, it is 0.3% to 0.5% at each second. A hub's batteries still share one phase, but hubs are few, and return before their leases end.
 
 ## Tried and removed
 

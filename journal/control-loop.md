@@ -78,7 +78,6 @@ The first is an error of the measure, and not of the power. Both fall only by ho
   With the held count as that number, the compensation released a witness and undid itself each second.
 - **A failed battery keeps its trim until its failure is journaled.** The sums lose it up to a second sooner, which swung -6 kW to -2 kW.
 - **A slow battery keeps its setpoint.** Used last, it lost the setpoint at 20 s, responded to it at 22 s, and put 8 kW into a region that no longer asked for it.
-- **A gain from one command is not narrowed during a response.** Such readings narrow one side only, which made 95% look like 94.5%.
 - **The split's count of held batteries is compared with the gateways'.** A lasting difference is a lasting error of one mean home each.
 - **A hub's clock.** Half of the last run's worst windows were at 31 s, in all regions. The first `time` record had waited behind the attachments, and the next one corrected
   228 of 1,800 hubs by over 250 ms, which shortened one second. The gateway now repeats it after 8 s.
@@ -86,6 +85,21 @@ The first is an error of the measure, and not of the power. Both fall only by ho
 - **Tried and removed:** correcting the low bias of a stepped home's first bounds, which halved a mean error of 0.06% and left the p99; and releasing fewer homes in a rotation, which changed 1 window in 2,000.
 - **A hold at 0 W is no home.** A battery that was released from it before its home was known counted as a home of 0 W until its meter had stepped twice. A run of `evening` at 36,000 batteries
   (539bbfe6, seed 31, 123 windows) had a p99 of 2.64%, all in excess and worst after a rotation. With the fix, the same run had 0.79%.
+
+## What each rule is worth
+
+Twenty-three rules were disabled one at a time, under the loop's 165 tests. Twelve made a test fail. Eight of the others were then run on random levels in four simulated fleets: 1,000 homes, 40 batteries with 10 Wh meters,
+200 with a level every 4 s, and 100 with long dead times and frequent limits.
+
+| Rule | Without it | Verdict |
+|---|---|---|
+| A reading under an unknown setpoint widens the range | No change; the [arrival's range](changing-gateway.md) covers it | Deleted |
+| A gain is not narrowed during a response | No change | Deleted |
+| A conflict of gains lengthens the response time | No change | Deleted |
+| A command that has lasted half of the wait starts the next range | 0.213% rms instead of 0.205% in the homes | Kept |
+| A change near the range waits 12 s | 0.215% | Kept |
+| A lower command ends the wait for a response | 1.03% instead of 0.85% with 10 Wh meters | Kept |
+| Commands allow for delayed readings; a hidden response is assumed | No change, but these fleets have no stalled links, and `shortfall_w` was not measured | Kept |
 
 ## Wrong guesses
 

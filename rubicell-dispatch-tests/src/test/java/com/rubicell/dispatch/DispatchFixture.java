@@ -79,7 +79,10 @@ public final class DispatchFixture implements BatterySink {
   boolean dropsSetpoints;
   boolean dropsRenewals;
 
-  /** Whether renewals follow each connection's phase in a 3 s cycle of PUBACKs, as on a real gateway. */
+  /**
+   * Whether renewals follow each connection's phase in a 3 s cycle of PUBACKs, as on a real
+   * gateway.
+   */
   boolean batchesAcknowledgements;
 
   /** Applies to the replicas that start from now on. */

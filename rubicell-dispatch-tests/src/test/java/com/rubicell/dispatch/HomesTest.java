@@ -174,6 +174,17 @@ class HomesTest {
     }
   }
 
+  /** Their leases end, and no setpoint with power is lost that would cause a re-split. */
+  @Test
+  void offsetsTheHomesOfBatteriesThatGoOfflineWhileHeldAtZero() {
+    connectHomes(10, _ -> 1_000);
+    instructPower(0);
+    fixture.runForMillis(20_000);
+    IntStream.range(0, 3).forEach(index -> fixture.disconnectBattery("north-" + index));
+    fixture.runForMillis(5_000);
+    assertEquals(-3_000, (double) fixture.sumPowerWatts("north"), 30);
+  }
+
   /** Each ramp passes 0 W, the released output and the capacity, which all get a point. */
   @ParameterizedTest
   @ValueSource(ints = {20_011, 23_029, 250_007})

@@ -196,9 +196,6 @@ public final class BatterySession {
     readingMillis = statusMillis;
     readingSecond = (int) second;
     meteredWatts = joules;
-    if (instructionIndex != 0 && !state.isCommanded()) {
-      monitor.recordUnknownCommand(joules);
-    }
     if (hasKnownCommand()) {
       monitor.recordReading(
           second,

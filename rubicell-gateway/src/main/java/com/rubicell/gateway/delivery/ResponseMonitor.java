@@ -67,9 +67,6 @@ final class ResponseMonitor extends FailureDetector {
 
   int maxGain = UNBOUNDED_GAIN;
 
-  /** Whether those bounds are from readings under one command. */
-  private boolean hasSettledGain;
-
   /** The time from a command to the start of the battery's response, or its upper bound. */
   private int responseSeconds = MAX_RESPONSE_SECONDS;
 
@@ -146,18 +143,9 @@ final class ResponseMonitor extends FailureDetector {
     changeCommand(command, lastSecond + 1 + delaySeconds);
   }
 
-  /** Notes that a reading follows a setpoint that is no longer known, and so shows no home. */
-  void recordUnknownCommand(int joules) {
-    if (!isStandby(joules)) {
-      minCommandWatts = Math.min(minCommandWatts, joules);
-      maxCommandWatts = Math.max(maxCommandWatts, joules);
-      startRange(lastSecond + 1);
-    }
-  }
-
   /** Notes that the battery may still be responding to a setpoint from another gateway. */
   void recordArrival() {
-    hasArrivalRange |= lastSecond == 0;
+    hasArrivalRange = true;
   }
 
   /** Records a live reading, and the command that is in force. */
@@ -196,12 +184,12 @@ final class ResponseMonitor extends FailureDetector {
         minCommandWatts = Math.min(commandWatts, outputWatts);
         maxCommandWatts = Math.max(commandWatts, outputWatts);
       }
-      if (hasArrivalRange && isSettled()) {
-        maxCommandWatts += MIN_WATTS;
-        startRange(second - (isHeld ? 0 : USUAL_RESPONSE_SECONDS / 2));
-      }
     } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
       updateMotion(endsRun);
+    }
+    if (hasArrivalRange && isSettled()) {
+      maxCommandWatts += MIN_WATTS;
+      startRange(second - (isHeld ? 0 : USUAL_RESPONSE_SECONDS / 2));
     }
     countFailure(joules, previousJoules, command, motion != Motion.FOLLOWING);
     wasSettled = isSettled();
@@ -212,7 +200,7 @@ final class ResponseMonitor extends FailureDetector {
       steadyWatts = correctWatts(steadyWatts);
     } else if (isHeld) {
       // Unchanged bounds under an unchanged command are no news, and this saves two divisions.
-      if (!hasSettledGain
+      if (maxGain == UNBOUNDED_GAIN
           || !wasSettled
           || minWatts != previousMinWatts
           || maxWatts != previousMaxWatts) {
@@ -450,7 +438,6 @@ final class ResponseMonitor extends FailureDetector {
   private void discardGain() {
     minGain = -UNBOUNDED_GAIN;
     maxGain = UNBOUNDED_GAIN;
-    hasSettledGain = false;
   }
 
   /** Replaces the range once the response to the commands before the next one has ended. */
@@ -523,16 +510,6 @@ final class ResponseMonitor extends FailureDetector {
     int newMaxGain =
         computeGain(greatestWatts, greatestWatts < 0 ? greatestCommandWatts : leastCommandWatts);
     boolean hasConflict = newMinGain > maxGain || newMaxGain < minGain;
-    long elapsedSeconds = lastSecond - changeSecond;
-    if (hasConflict && hasExtraordinaryGain() && elapsedSeconds < MAX_RESPONSE_SECONDS) {
-      // What looked like a loss may have been a response that took longer than before.
-      responseSeconds = Math.max(responseSeconds, (int) elapsedSeconds);
-    }
-    // During a response, readings would narrow only one side, which moves the middle.
-    if (!hasConflict && !isSettled() && hasSettledGain) {
-      return;
-    }
-    hasSettledGain = isSettled();
     minGain = hasConflict ? newMinGain : Math.max(minGain, newMinGain);
     maxGain = hasConflict ? newMaxGain : Math.min(maxGain, newMaxGain);
   }

@@ -27,7 +27,7 @@ Cryptography alone is 60%, so a handshake is within twice its floor. On healthy 
 | Change | Measured alone |
 |---|---|
 | `TlsServerHandler` drives BoringSSL without an `SSLEngine`, and `DeviceCertificateValidator` replaces the search for a path | For the last 6,000 connections, one run each: the whole process 1,194 to 998 µs, of which handshake threads 972 to 887, C2 144 to 57 and the collector 50 to 27. Garbage 49 to 24 KB. Resident memory 20 to 10 KB a connection |
-| C2's thresholds are 2,000 invocations instead of 5,000, whatever its queue, and no code is flushed | C2 had compiled 160 methods in the storm, on 0.09 to 0.14 of the core. Nearly all run once for each connection or each tick, and none was a recompilation. The options move about 2 CPU-s of that to the first connections |
+| C2's thresholds are 2,000 invocations instead of 5,000, whatever its queue, and no code is flushed | C2 had compiled 160 methods in the storm, on 0.09 to 0.14 of the core. Nearly all run once for each connection or each tick, and none was a recompilation. With the options, a gateway had compiled for 1 to 2 CPU-s more before the fault |
 | A simulator leaves descriptors for its failovers | See below |
 
 **Half of the failovers had failed in the benchmark.** The lost batteries arrived in two waves, at 1 to 4 s and at 6 to 8 s. A simulator held 17,850 sockets under a limit of 20,000, and a
@@ -35,6 +35,22 @@ failover keeps its first socket. With 11,900 for each simulator, all arrive in t
 comparisons with earlier runs overstate the product's gain.
 
 **Wrong guesses.** That the second wave came from a closed port: the port was open. That the engine and the path search were a third of a handshake, as an older profile suggested: they were a sixth.
+
+## Result
+
+`bench --workload stress --scale 0.198 --regions 330 --gateways 3 --shards 1 --instructions-per-minute 6000 --event 6000,pause,site,29000` gives each gateway the load of the full-size run.
+Each had one CPU of a 32-core EPYC machine, and the rest of the cluster and the simulators had 13. Four other clusters ran on the remaining 16. Both builds had three simulators, and
+stopped before the audit. The runs alternated.
+
+| | `19f9d706` | With all changes |
+|---|---|---|
+| Seconds for which the machine's CPUs waited for their host | 729; 47; 0.4 | 234; 0.6; 0.8 |
+| Reconnection p50, s | 13.2; 11.5; 7.5 | 9.2; 6.8; 5.7 |
+| Reconnection p99, s | 25.4; 19.3; 12.5 | 18.7; 11.6; 10.3 |
+| A gateway's handshake threads up to then, CPU-s | 19.3; 14.7; 15.3 | 14.7; 11.9; 12.1 |
+| C2 in the storm, cores | 0.11; 0.13; 0.12 | 0.10; 0.09; 0.06 |
+
+Only the last old run and the last two new ones had a steady host, so the gain is about an eighth. The thresholds halve C2's share at best, because a process that is one minute old is still compiling other code.
 
 ## Options that were not built
 

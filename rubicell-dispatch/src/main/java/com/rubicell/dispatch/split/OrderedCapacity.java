@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /** Restricts a split to the batteries whose use leaves the most energy for later bookings. */
@@ -38,15 +39,17 @@ final class OrderedCapacity {
     long missingJoules = requiredWatts * seconds;
     if (!joulesByGroup.isEmpty()) {
       fillGroups(shares, groupKeySource, joulesByGroup, missingJoules, maxShares, joules, watts);
+      // A share is raised to the least setpoint, which would move energy that the plan does not.
+      Arrays.setAll(shares, i -> 2 * shares[i] < Capacity.MIN_WATTS * seconds ? 0 : shares[i]);
       missingJoules -= Proportions.sumValues(shares);
     }
-    // The second pass takes energy that the batteries are not sure to have.
-    for (int pass = 0; pass < 2 && missingJoules > 0; pass++) {
+    // Pass 0 starts no further battery, and pass 2 takes energy that they are not sure to have.
+    for (int pass = joulesByGroup.isEmpty() ? 1 : 0; pass < 3 && missingJoules > 0; pass++) {
       long[] addedShares = new long[shares.length];
       long[] remainingJoules = new long[shares.length];
       for (int i = 0; i < shares.length; i++) {
-        addedShares[i] =
-            (pass == 0 ? Math.clamp(joules[i], 0, maxShares[i]) : maxShares[i]) - shares[i];
+        long maxShare = pass < 2 ? Math.clamp(joules[i], 0, maxShares[i]) : maxShares[i];
+        addedShares[i] = pass == 0 && shares[i] == 0 ? 0 : maxShare - shares[i];
         remainingJoules[i] = joules[i] - shares[i];
       }
       missingJoules =
@@ -79,7 +82,7 @@ final class OrderedCapacity {
       long[] maxShares,
       long[] joules,
       long[] watts) {
-    long plannedJoules = Math.max(requiredJoules, joulesByGroup.values().longStream().sum());
+    long plannedJoules = Math.max(1, joulesByGroup.values().longStream().sum());
     Long2ObjectOpenHashMap<IntArrayList> offsetsByGroup = new Long2ObjectOpenHashMap<>();
     for (int offset = 0; offset < shares.length; offset++) {
       if (maxShares[offset] > 0) {

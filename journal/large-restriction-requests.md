@@ -23,3 +23,16 @@ The first entry costs a copy of its bytes. It obliges any leader to append the p
 - Other administrative commands wait for that second. The journal holds the rows twice.
 - The leader does not decode the ids to order conflicting commands, so a large request conflicts with any other change of restrictions. The api node then repeats it with a new ticket.
 - One restriction that names 100,000 batteries is still one part.
+
+## Result
+
+One replica ran in one process in virtual time, with 2,000,000 batteries in 330 regions, and added 40,000 opt-outs as its first restrictions. Cells are CPU milliseconds on a busy machine, and each row is one run.
+
+| Version | Longest steps | All work |
+|---|---|---|
+| One entry | 240 to apply it, 211 to examine it, 46, 36, 31 | 853 |
+| Parts, and one guarantee | 37 for the guarantee, 34, 19, 10 | 928 |
+| **Parts, and a guarantee for each 1,000** | 36, 20, 17, 14. The 40 guarantees took 43 together, which virtual time does not divide into slices | 1,063 |
+| The same, with restrictions in the warm-up. Not kept | 43, 34, 26, 18, without the guarantees | 1,097 |
+
+The longest remaining step derives one region's restrictions for the first time, in cold code. A single restriction causes that too. The target of 10 ms is missed.

@@ -316,3 +316,29 @@ for each battery instead of 800, and grows only once live data is four fifths of
 In one process with 330 regions it takes 32 ms of CPU time in the parallel loop, and 4 ms outside it. Half of the first is encoding, and a quarter is moving setpoints, which mispredicts a branch for most batteries.
 Encoding 2,000,000 values took 11.1, 11.2 and 12.3 ms with a branch and a call in the loop, 10.4, 10.9 and 11.5 with a list of misses, and 8.6, 8.6 and 10.3 with a flag for the block, which was kept.
 Reading those values once takes about 1 ms.
+
+### The typical acknowledgement, hop by hop
+
+The floor is for one machine. It counts 0.125 ms for a message and 0.55 for an fsync, both [measured](commit-latency.md#roofline), 0.07 for a hand-over between threads, and 0.4 for parsing and signing. The measured column is one run of `stress` with
+2,000,000 batteries behind hubs at `f46335cc`, on an idle 32-core machine that also ran the simulators.
+
+| Stage | Steps | Floor, ms | Measured |
+|---|---|---|---|
+| Outside the leader | Four messages, three hand-overs, parsing and signing | 1.1 | 6.2 |
+| Queue | | 0 | 1.5 |
+| Split | About 70,000 setpoints | 0.2 | 0.6 |
+| Commit | Two messages, two hand-overs and an fsync | 0.9 | 5.2 |
+| Barrier | Two messages and two hand-overs, during the commit | 0 | 3.7, in two thirds of the cases for a gateway's report |
+
+No stage stands out: each is several times its floor. A burst has an instruction every 2.5 ms, and the leader's thread is 38% busy on average, so it is probably saturated during bursts. A request then waits in its socket, which counts as outside the
+leader, and so does a follower's answer, which counts as commit. That is an inference. The hops were not timed singly, because the only idle machine was taken, and on the shared one the median varied between 10 and 210 ms.
+**So the rise of the median at 180,000 connections is not explained, and the targets of 6 and 10 ms are missed.**
+
+### What stands in the way
+
+| Target | Obstacle |
+|---|---|
+| 35% with 40 regions | Splits and re-splits take about 85 ms a second, and applying entries 55. The rest is spread over messages, of which each costs 25 to 40 µs on cold caches |
+| No task over 10 ms | A fleet-wide split is 4 ms plus 32 ms divided by the idle cores. Dividing it into tasks needs a copy of the classes, since availability changes meanwhile |
+| Link threads | 1.1 cores for an estimated 37,000 messages a second, of which 17,000 are grants and their requests. A longer grant interval would shorten every delivery window |
+| No acknowledgement over 500 ms at a site's return | On 16 CPUs the returning gateways and replicas take the leader's CPU. The replicas also fetch their missing entries from the leader. Fetching them from a follower was not built |

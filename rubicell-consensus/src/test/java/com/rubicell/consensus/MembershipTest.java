@@ -135,6 +135,29 @@ class MembershipTest {
   }
 
   @Test
+  void diskFromBeforeTheGrowthDoesNotRecoverFromTheFormerPeersAlone() {
+    var grown = new SimulatedCluster(2, 5, 3);
+    SimulatedReplica first = grown.waitForLeader();
+    SimulatedDisk oldDisk = first.disk.copyImage();
+    List<SimulatedReplica> added = grown.replicas.subList(3, 5);
+    List<SimulatedReplica> formerPeers =
+        grown.replicas.subList(0, 3).stream().filter(replica -> !replica.equals(first)).toList();
+    added.forEach(replica -> changeVoter(grown, replica, true));
+    grown.network.isolateNodes(formerPeers.stream().map(replica -> replica.nodeId).toList());
+    grown.commitEntries(3);
+
+    grown.network.unblockAllLinks();
+    grown.network.isolateNodes(added.stream().map(replica -> replica.nodeId).toList());
+    first.restartWith(oldDisk);
+    grown.runForMillis(3_000);
+    assertFalse(first.hasRecovered());
+
+    grown.network.unblockAllLinks();
+    grown.commitEntries(1);
+    grown.runUntil(grown::isConverged);
+  }
+
+  @Test
   void emptyDiskFindsVotersThatHaveAllBeenReplaced() {
     var moved = new SimulatedCluster(2, 6, 3);
     moved.replicas.subList(3, 6).forEach(replica -> changeVoter(moved, replica, true));

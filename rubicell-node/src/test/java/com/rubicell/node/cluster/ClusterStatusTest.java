@@ -45,6 +45,22 @@ class ClusterStatusTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3, false", "5, true"})
+  void onlyVotersMakeAReplicaSafeToStop(int voterCount, boolean isSafe) {
+    var report = JsonNodeFactory.instance.objectNode().put("ready", true);
+    Map<NodeId, JsonNode> reports = new TreeMap<>();
+    for (int index = 0; index < 5; index++) {
+      reports.put(NodeId.parse("dispatch-" + index), report);
+      if (index < voterCount) {
+        report.withArrayProperty("voters").add("dispatch-" + index);
+      }
+    }
+    reports.put(NodeId.parse("dispatch-1"), JsonNodeFactory.instance.missingNode());
+
+    assertEquals(isSafe, new ClusterStatus(reports).findStopRisk(NodeId.parse("dispatch-0")).isEmpty());
+  }
+
+  @ParameterizedTest
   @CsvSource({"8, false, true", "7, false, false", "9, true, false"})
   void aSettlerIsSafeToStopOnlyIfItsPeersCanPublish(
       long peerSeal, boolean arePeersCutOff, boolean isSafe) {

@@ -74,6 +74,6 @@ Removing a settler is not built. It holds nothing that its peers and the archive
 | The consensus library under random faults, with 2 to 7 voters (`RandomFaultScenario 1000 7000 v`) | 6,000 seeds, no failure |
 | The whole system (`bin/simulate-faults --first-seed 2000 --seeds 7000 --scenario random_faults`) | 4,200 seeds, of which a third change voters: 4,949 additions and 6,086 removals, no failure |
 | A seeded bug in which replicas that do not vote count toward a commit | Caught at seed 9 |
-| A seeded bug in which a recovering replica ignores a newer membership | Caught only at seed 2,184, and by the check of journal time. The simulation rarely reaches rule 4's counterexample, so that rule rests on the model. |
+| A seeded bug in which a recovering replica ignores a newer membership | Caught only at seed 2,184, and by the check of journal time. The simulation rarely reaches rule 4's counterexample, so `MembershipTest` has it as a scenario, which fails with that bug. |
 
 The simulation's `[hosts]` never changes, and it has no settler that signs. Only the tests with real processes cover those.

@@ -1,5 +1,9 @@
 package com.rubicell.system;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.OptionalLong;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -69,17 +73,30 @@ class AuthorityRotationTest {
       sendCease();
 
       // It stays connected, so the status would list it unless it moved to its new certificate.
-      try (ApiClient runningClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR)) {
+      try (ApiClient runningClient = cluster.getDirectory().createApiClient(AccessRole.OPERATOR);
+          var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        var isRotating = new AtomicBoolean(true);
+        Future<?> telemetry = executor.submit(() -> readTelemetry(runningClient, isRotating));
         sendCease(runningClient);
         runningClient.getJson("/v1/regions");
-        rotateAuthorities(device);
-        sendCease(runningClient);
+        try { rotateAuthorities(device); } finally { isRotating.set(false); }
+ telemetry.get();
+ sendCease(runningClient);
         runningClient.getJson("/v1/regions");
       }
 
       rotateReceiptKey();
       restartCluster();
       verifyHistory(sendCease());
+    }
+  }
+
+  private static boolean readTelemetry(ApiClient client, AtomicBoolean isRotating) throws Exception {
+    try (var stream = new OperatorClient(client).openTelemetry(List.of(), OptionalLong.empty())) {
+      while (isRotating.get()) {
+        stream.awaitSample(Duration.ofMinutes(1));
+      }
+      return true;
     }
   }
 

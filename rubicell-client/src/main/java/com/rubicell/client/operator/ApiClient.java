@@ -290,6 +290,10 @@ public class ApiClient implements AutoCloseable {
         timeout);
   }
 
+  Optional<Credentials> getCredentials() {
+    return credentials;
+  }
+
   /** Returns a transport that shares no connection with other requests. The caller closes it. */
   HttpTransport createTransport() {
     return new HttpTransport(credentials, epochs);

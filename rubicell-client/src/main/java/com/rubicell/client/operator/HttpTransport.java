@@ -112,6 +112,9 @@ final class HttpTransport {
   private final EpochTracker epochs;
   private final Map<ClientKey, HttpClient> clients = new HashMap<>();
   private final Map<String, Long> lastReceiveNanosByAuthority = new ConcurrentHashMap<>();
+  /** One element for each call of {@link #send} in progress, whose probes need its client. */
+  private final List<HttpClient> busyClients = new ArrayList<>();
+
   private Optional<Credentials> credentials;
   private boolean isClosed;
 
@@ -146,7 +149,16 @@ final class HttpTransport {
    */
   ApiResponse send(Target target, Request request, Probe probe)
       throws ExecutionException, InterruptedException {
-    HttpClient client = getClient(target);
+    HttpClient client = acquireClient(target);
+    try {
+      return awaitResponse(client, target, request, probe);
+    } finally {
+      releaseClient(client);
+    }
+  }
+
+  private ApiResponse awaitResponse(HttpClient client, Target target, Request request, Probe probe)
+      throws ExecutionException, InterruptedException {
     CompletableFuture<ApiResponse> response = sendAsync(client, target.uri(), request);
     try {
       while (true) {
@@ -186,6 +198,7 @@ final class HttpTransport {
   synchronized void close() {
     isClosed = true;
     clients.values().forEach(HttpClient::shutdownNow);
+ busyClients.forEach(HttpClient::shutdownNow);
   }
 
   /** On a slow link, the answer to a probe waits behind the bodies of other answers. */
@@ -220,11 +233,26 @@ final class HttpTransport {
         .orTimeout(2 * request.timeout().toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Open requests still finish. */
-  synchronized void renewCredentials(Credentials renewed) {
+  /** Returns false if {@code renewed} are already in use. Open requests still finish. */
+  synchronized boolean renewCredentials(Credentials renewed) {
+    if (credentials.equals(Optional.of(renewed))) {
+      return false;
+    }
     credentials = Optional.of(renewed);
-    clients.values().forEach(HttpClient::shutdown);
-    clients.clear();
+    clients.values().stream().filter(client -> !busyClients.contains(client)).forEach(HttpClient::shutdown); clients.clear();
+ return true;
+  }
+
+  private synchronized HttpClient acquireClient(Target target) {
+    busyClients.add(getClient(target));
+    return busyClients.getLast();
+  }
+
+  private synchronized void releaseClient(HttpClient client) {
+    busyClients.remove(client);
+    if (!busyClients.contains(client) && !clients.containsValue(client)) {
+      client.shutdown();
+    }
   }
 
   private synchronized HttpClient getClient(Target target) {

@@ -61,6 +61,9 @@ public final class TelemetryStream implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       try {
+        if (apiClient.getCredentials().filter(transport::renewCredentials).isPresent()) {
+          closeConnection();
+        }
         if (connection == null) {
           connection = openConnection();
         }

@@ -1,5 +1,11 @@
 package com.rubicell.client.operator;
 
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.Identity;
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Credentials;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -115,6 +121,30 @@ class ApiClientTest {
         });
 
     assertEquals(1, client.importFile("/v1/fleet", new byte[1]).path("row_count").asInt());
+  }
+
+  @Test
+  @Timeout(60)
+  void finishesAnImportThroughARenewalOfTheCredentials(@TempDir Path directory) throws IOException {
+    Credentials renewed =
+        CertificateAuthority.create(directory.resolve("authority"), "test")
+            .issueCredentials(new Identity(AccessRole.ADMINISTRATOR, "a"), List.of());
+    var probes = new Semaphore(0);
+    var importCount = new AtomicInteger();
+    handleRequests("/v1/regions", _ -> { probes.release(); return createResponse(200, ""); });
+    handleRequests(
+        "/v1/fleet",
+        _ -> {
+          importCount.incrementAndGet();
+          client.renewCredentials(renewed);
+          probes.drainPermits();
+          probes.acquireUninterruptibly(3);
+          return createResponse(200, "{}");
+        });
+
+    client.importFile("/v1/fleet", new byte[1]);
+
+    assertEquals(1, importCount.get());
   }
 
   @Test

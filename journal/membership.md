@@ -76,4 +76,7 @@ Removing a settler is not built. It holds nothing that its peers and the archive
 | A seeded bug in which replicas that do not vote count toward a commit | Caught at seed 9 |
 | A seeded bug in which a recovering replica ignores a newer membership | Caught only at seed 2,184, and by the check of journal time. The simulation rarely reaches rule 4's counterexample, so `MembershipTest` has it as a scenario, which fails with that bug. |
 
+One later seed dated an entry 4.9 s ahead. All replicas had restarted with two voters, and three of the five hosts that they heard had fast clocks, including one voter's. Three voters would have outvoted
+that one. Two must follow the hosts, or one slow clock would hold journal time back. That is outside the fault model, so seeds that change voters now give a replica a wrong clock only if no other host has one.
+
 The simulation's `[hosts]` never changes, and it has no settler that signs. Only the tests with real processes cover those.

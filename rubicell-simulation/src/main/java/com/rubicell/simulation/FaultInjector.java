@@ -19,11 +19,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects the faults of one run. Each seed enables its own subset of the kinds and its own rate, so
@@ -80,6 +82,7 @@ final class FaultInjector {
   private final List<Partition> partitions = new ArrayList<>();
   private final Map<Integer, ReplicaNode> damagedReplicaByJournal = new HashMap<>();
   private final Map<Integer, ReplicaNode> wrongClockByJournal = new HashMap<>();
+  private @Nullable SimulatedNode firstWrongClock;
   private double targetedFaultProbability;
   private final Duration normalDiskLatency;
   private final SimulatedOperator operator;
@@ -255,8 +258,7 @@ final class FaultInjector {
               durationNanos);
       case UNRELIABLE_NETWORK -> degradeNetwork();
       case CLOCK_JUMP -> {
-        if (!(node instanceof ReplicaNode member)
-            || wrongClockByJournal.computeIfAbsent(member.journalId, _ -> member).equals(member)) {
+        if (tryMarkWrongClock(node)) {
           node.setWallClockOffsetMillis(
               context.getRandom().nextLong(-86_400_000, 86_400_000)
                   >> context.getRandom().nextInt(16));
@@ -319,6 +321,21 @@ final class FaultInjector {
                 : context.getRandom().nextInt(cluster.getJournalCount()));
     List<ReplicaNode> leaders = members.stream().filter(ReplicaNode::isLeader).toList();
     return context.drawElement(leaders.isEmpty() || context.drawBoolean(0.5) ? members : leaders);
+  }
+
+  /**
+   * Three voters outvote one wrong clock whatever the other hosts say. Two leave the decision to
+   * the hosts, so where voters change, a replica's wrong clock is the only one, as in the fault
+   * model.
+   */
+  private boolean tryMarkWrongClock(SimulatedNode node) {
+    if (context.changesVoters()) {
+      SimulatedNode first = Objects.requireNonNullElse(firstWrongClock, node);
+      firstWrongClock = first;
+      return first.equals(node) || !(first instanceof ReplicaNode || node instanceof ReplicaNode);
+    }
+    return !(node instanceof ReplicaNode member)
+        || wrongClockByJournal.computeIfAbsent(member.journalId, _ -> member).equals(member);
   }
 
   private boolean tryMarkDamaged(ReplicaNode replica) {

@@ -1,9 +1,5 @@
 package com.rubicell.system;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.OptionalLong;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,7 +24,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,9 +79,13 @@ class AuthorityRotationTest {
         Future<?> telemetry = executor.submit(() -> readTelemetry(runningClient, isRotating));
         sendCease(runningClient);
         runningClient.getJson("/v1/regions");
-        try { rotateAuthorities(device); } finally { isRotating.set(false); }
- telemetry.get();
- sendCease(runningClient);
+        try {
+          rotateAuthorities(device);
+        } finally {
+          isRotating.set(false);
+        }
+        telemetry.get();
+        sendCease(runningClient);
         runningClient.getJson("/v1/regions");
       }
 
@@ -91,7 +95,8 @@ class AuthorityRotationTest {
     }
   }
 
-  private static boolean readTelemetry(ApiClient client, AtomicBoolean isRotating) throws Exception {
+  private static boolean readTelemetry(ApiClient client, AtomicBoolean isRotating)
+      throws Exception {
     try (var stream = new OperatorClient(client).openTelemetry(List.of(), OptionalLong.empty())) {
       while (isRotating.get()) {
         stream.awaitSample(Duration.ofMinutes(1));

@@ -112,6 +112,7 @@ final class HttpTransport {
   private final EpochTracker epochs;
   private final Map<ClientKey, HttpClient> clients = new HashMap<>();
   private final Map<String, Long> lastReceiveNanosByAuthority = new ConcurrentHashMap<>();
+
   /** One element for each call of {@link #send} in progress, whose probes need its client. */
   private final List<HttpClient> busyClients = new ArrayList<>();
 
@@ -198,7 +199,7 @@ final class HttpTransport {
   synchronized void close() {
     isClosed = true;
     clients.values().forEach(HttpClient::shutdownNow);
- busyClients.forEach(HttpClient::shutdownNow);
+    busyClients.forEach(HttpClient::shutdownNow);
   }
 
   /** On a slow link, the answer to a probe waits behind the bodies of other answers. */
@@ -239,8 +240,11 @@ final class HttpTransport {
       return false;
     }
     credentials = Optional.of(renewed);
-    clients.values().stream().filter(client -> !busyClients.contains(client)).forEach(HttpClient::shutdown); clients.clear();
- return true;
+    clients.values().stream()
+        .filter(client -> !busyClients.contains(client))
+        .forEach(HttpClient::shutdown);
+    clients.clear();
+    return true;
   }
 
   private synchronized HttpClient acquireClient(Target target) {

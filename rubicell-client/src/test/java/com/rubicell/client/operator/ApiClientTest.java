@@ -1,23 +1,22 @@
 package com.rubicell.client.operator;
 
-import com.rubicell.security.AccessRole;
-import com.rubicell.security.Identity;
-import com.rubicell.security.CertificateAuthority;
-import com.rubicell.security.Credentials;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.security.AccessRole;
+import com.rubicell.security.CertificateAuthority;
+import com.rubicell.security.Credentials;
+import com.rubicell.security.Identity;
 import com.rubicell.transport.ApiHeaders;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -131,7 +131,12 @@ class ApiClientTest {
             .issueCredentials(new Identity(AccessRole.ADMINISTRATOR, "a"), List.of());
     var probes = new Semaphore(0);
     var importCount = new AtomicInteger();
-    handleRequests("/v1/regions", _ -> { probes.release(); return createResponse(200, ""); });
+    handleRequests(
+        "/v1/regions",
+        _ -> {
+          probes.release();
+          return createResponse(200, "");
+        });
     handleRequests(
         "/v1/fleet",
         _ -> {

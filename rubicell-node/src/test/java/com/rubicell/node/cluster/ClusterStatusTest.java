@@ -57,7 +57,8 @@ class ClusterStatusTest {
     }
     reports.put(NodeId.parse("dispatch-1"), JsonNodeFactory.instance.missingNode());
 
-    assertEquals(isSafe, new ClusterStatus(reports).findStopRisk(NodeId.parse("dispatch-0")).isEmpty());
+    assertEquals(
+        isSafe, new ClusterStatus(reports).findStopRisk(NodeId.parse("dispatch-0")).isEmpty());
   }
 
   @ParameterizedTest

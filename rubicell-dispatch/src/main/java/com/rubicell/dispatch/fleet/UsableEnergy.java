@@ -153,6 +153,17 @@ public final class UsableEnergy {
     lostJoules[row] = states[2][index][row];
   }
 
+  /**
+   * Treats a row that is just beyond its usable range as being at its end. A plan cannot find that
+   * a negligible amount in the other direction would make such a row usable.
+   */
+  public void ignoreSmallDeficit(Direction direction, int row) {
+    long usableJoules = getJoules(direction, row);
+    if (usableJoules < 0 && -usableJoules <= levelJoules[row] / 8) {
+      joules[direction.ordinal()][row] = 0;
+    }
+  }
+
   /** Changes what a row can move in one direction only. */
   public void deductJoules(Direction direction, int row, long deductedJoules) {
     joules[direction.ordinal()][row] -= deductedJoules;

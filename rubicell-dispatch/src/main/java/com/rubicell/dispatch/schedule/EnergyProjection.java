@@ -289,6 +289,7 @@ public final class EnergyProjection {
             row,
             -Proportions.scaleValue(
                 sums[direction.ordinal()], rows.get(row).capacityWattHours(), sums[2]));
+        energy.ignoreSmallDeficit(direction, row);
       }
     }
     return energy;

@@ -27,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -181,8 +182,10 @@ public final class ClusterRestorer {
     }
     sources.requireSigningKeys(signedSealNumber + 1);
     LostRestrictions restrictions = readLostRestrictions(state, signedSealNumber);
+    OptionalInt rebalancedShard = findLastShardOfLostRebalance(state);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
+            && rebalancedShard.isEmpty()
             && restrictions.entries().isEmpty()
             && restrictions.missingPaths().isEmpty()
             && shardTails.stream()
@@ -202,7 +205,7 @@ public final class ClusterRestorer {
             .toList()) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
-    repeatLostRebalance(state, rebuilder, idleMillis);
+    rebalancedShard.ifPresent(shard -> repeatRebalance(state, shard, rebuilder, idleMillis));
     sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
     rebuilder.finishReplicas(idleMillis);
 
@@ -282,26 +285,24 @@ public final class ClusterRestorer {
   }
 
   /**
-   * Readings outside the shard of their enrolment prove a rebalance. If its entry or their shard's
-   * addition is lost, no seal could include them, so both are journaled again.
+   * Readings outside the shard of their enrolment prove a rebalance. Returns the last shard with
+   * such readings, if that rebalance or the shard's addition is lost.
    */
-  private void repeatLostRebalance(
-      DispatchReplica state, JournalRebuilder rebuilder, long timeMillis) throws IOException {
-    int lastShard =
-        IntStream.range(0, shardTails.size())
-            .filter(
-                shard ->
-                    shardTails
-                        .get(shard)
-                        .streamBatteryIndexes(state.getBatteryCount())
-                        .anyMatch(battery -> state.getEnrolledShard(battery) != shard))
-            .max()
-            .orElse(-1);
-    if (lastShard < 0
-        || (lastShard < state.getShardCount()
-            && !state.getRegistry().getShardMap().assignments().isEmpty())) {
-      return;
-    }
+  private OptionalInt findLastShardOfLostRebalance(DispatchReplica state) {
+    boolean hasRebalance = !state.getRegistry().getShardMap().assignments().isEmpty();
+    return IntStream.range(hasRebalance ? state.getShardCount() : 0, shardTails.size())
+        .filter(
+            shard ->
+                shardTails
+                    .get(shard)
+                    .streamBatteryIndexes(state.getBatteryCount())
+                    .anyMatch(battery -> state.getEnrolledShard(battery) != shard))
+        .max();
+  }
+
+  /** Without these entries, no seal could include the moved batteries' readings. */
+  private void repeatRebalance(
+      DispatchReplica state, int lastShard, JournalRebuilder rebuilder, long timeMillis) {
     for (int shard = state.getShardCount(); shard <= lastShard; shard++) {
       var addition = new ShardAddition(CALLER, shard);
       rebuilder.appendEntry(addition.getType(), timeMillis, addition.encode());

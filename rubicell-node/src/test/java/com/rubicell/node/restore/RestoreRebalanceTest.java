@@ -13,6 +13,7 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,10 +41,14 @@ class RestoreRebalanceTest extends RestoreFixture {
         ReadingBatch.ENTRY_TYPE,
         period,
         readings.encode());
-    writeReplica("dispatch-0", dispatchLog.subList(0, survivingCount), survivingCount);
+    for (String node : List.of("dispatch-0", "dispatch-1", "dispatch-2")) {
+      writeReplica(node, dispatchLog.subList(0, survivingCount), survivingCount);
+    }
     writeReplica("metering-1-0", addedShardLog, 1);
 
-    createRestorer(false).restoreCluster();
+    RestoreReport report = createRestorer(false).restoreCluster();
+
+    assertEquals(repeatedCount == 0, report.journals().getFirst().complete());
 
     assertLogStartsWith(addedShardLog, "metering-1-1");
     var callers = new ArrayList<String>();

@@ -306,6 +306,16 @@ They alternated, two benchmarks at once on 16 CPUs each of an idle machine. The 
 
 The benchmark's phases begin a second early, so with 330 regions these are mostly not the instructions of the election itself. The link threads stayed at 1.0 to 1.2 cores. In the 7 s of the return, the node thread waited 0.9 to 1.7 s for a CPU.
 
+One run at 4,000,000 batteries in 330 regions had all changes, and lost the leader's site. The leader had six CPUs and the rest fourteen, on a machine with a load of 45 to 100. Nothing was refused.
+
+| Phase | Node thread | Longest acknowledgement, ms | Over 500 ms |
+|---|---|---|---|
+| Before the fault, with one election that was not traced | 42% | 751 | 56 of 840 |
+| After the loss | 46% | 380 | 0 of 960 |
+| After the return | 48% | 581, with commits of up to 381 | 21 of 720 |
+
+The successor's log showed the split's loops fully compiled during its warm-up. In its first second its median split took 0.4 ms, against 0.3 before, but one task took 109 ms while its thread waited 343 ms for a CPU.
+
 ### The heap
 
 A follower's live data is 303 MB at 2,000,000 batteries, of which 182 are encoded batteries and cached entries. A new leader with 12 gateways had 620 to 680 MB after its collections, and allocated 300 MB a second. The reservation is now 550 bytes

@@ -31,6 +31,13 @@ The shard check stays until a cluster's first rebalance, which keeps every relea
 - **Credit follows the backlog.** A battery's backlog from before the boundary loads its former shard, so its credit comes from the shard of its last backlog message.
 - **A restore can lose the entry and keep the readings.** It then journals the shard additions and a rebalance again. The ranges are a function of the fleet, so they are normally the same.
 
+## Evidence
+
+- `RebalanceSystemTest` takes a fleet from one shard to four under load, kills a gateway and two leaders after the boundary, and checks every client's history.
+- In 300 simulation seeds, 214 rebalances put 2,551 readings into another shard than their enrolment's, and only 3 into two shards. The `rebalanced-` vectors, which both verifiers replay, are dense in such copies.
+- A real cluster of 360 batteries was restored from dispatch disks and an archive that preceded two shard additions and the rebalance. Each period counted as many readings as before, 10,980 in all, and both verifiers passed.
+  That trial showed that the report called the dispatch journal complete, although the readings proved otherwise. It no longer does.
+
 ## What is given up
 
 A battery that sends two different values for one second is normally settled on the first that was committed. If one of them went through a gateway that

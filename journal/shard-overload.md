@@ -70,3 +70,4 @@ In `ShardBenchmark`, a leader that a backlog keeps 100% busy hands over once, be
 
 At 2,000,000 connections a follower's thread was 12% to 17% busy. Applying readings explains 3%, and its timers 4%. The rest is presumably the 900 probes a second from 180 gateways, for which no profile exists.
 A gateway now sends a responsive follower every fourth probe while the leader is responsive too, so no fault of the leader is detected later. Probing all replicas less often would have delayed that.
+The first version had a bug: a gateway that briefly lost all replicas reported a cut from the leader alone, which [caused a handover](leader-placement.md).

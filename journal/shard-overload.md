@@ -64,7 +64,12 @@ The storm's drain was thought to be bound by the leaders. Real clusters on 20 sh
 A backlog of 1,200 s spans 40 of the benchmark's periods, each with its own builder. Keeping them all took a drain from 7.7 to 6.9 s.
 Two changes gained nothing, and were dropped: checking that a battery's seconds are in order instead of sorting them, and skipping zeros in the search for outliers.
 
-In `ShardBenchmark`, a leader that a backlog keeps 100% busy hands over once, because its round trips are long. No real run did.
+**The target of 15 s is not shown.** The second run was repeated with all changes, and without a violation. Its drain took 48 s instead of 32, but on a busier machine: each gateway's thread
+waited 11 s for a CPU instead of 3. While the backlog flowed, a leader's thread used 10 s instead of 14, and its collector 2.4 s instead of 10. The two drains cannot be compared, and no run had an idle machine.
+What probably stands in the way behind hubs is credit. Two gateways invite 524,288 readings each, and 60 million in 15 s would need a cycle of 260 ms, which includes the hubs' links and the pauses for bursts.
+A larger credit was not tried. With direct connections, handshakes come first.
+
+In `ShardBenchmark`, a leader that a backlog keeps 100% busy hands over once, because its round trips are long. None of the three real runs with hubs did.
 
 ## Followers
 

@@ -111,6 +111,35 @@ could then wait for spare time, as with single batteries. The work for suspended
 
 Readmission had no limit, so all hubs returned within a second and overloaded the gateway again. For 20 s after a disconnection, an idle second now admits a quarter of the former connections.
 
+### Removing the trough
+
+One gateway served 396 hubs of 1,000 batteries on about 0.47 cores. A script then allowed its whole process half of that for 30 s, by SIGSTOP and SIGCONT. Cells are the statuses that it handled, as a share of
+the fleet's. Each row is one run on a busy machine, and includes the rows above it. The first had 162 hubs. From the second to the fifth, a profiler ran within the quota.
+
+| Change | From 5 s to 30 s | What took the time |
+|---|---|---|
+| None | 4% to 17%, with a lag that grew to 25 s | Input got 18%. Examining unread sessions took 15%, the compilers 22%, and updates, fan-outs and ends of sessions 25% |
+| Suspend at a lag of 1 s instead of 2.5, do not examine suspended sessions, and disconnect them after 5 s | 1% to 21% | Ends of sessions 18%, the rosters that they changed 11%, and the compilers 22%, for that cold code. The kept hubs timed out |
+| Disconnect only with spare time, and give input turns of 4 ms instead of 0.7 once it lags | 18% to 30% | The scan for late statuses took 13% |
+| Count a lag under 300 ms as spare time, not 50 | 12% to 29%. It was meant for readmission, which then took 10 s instead of over 13 | That scan 18%, and fan-outs and updates 19% |
+| **Skip offline suspended batteries in that scan, and take them out of the roster** (chosen) | 29% to 34% in each 5 s | Not profiled |
+
+**The wrong guess above was half right.** Closes can wait for spare time, but only once a suspended battery costs nothing.
+
+The final code, one run each and without a profiler:
+
+| Fleet | Share of the CPU time | Statuses handled, from 5 s to 30 s | Target | 99% of the disconnected were back after |
+|---|---|---|---|---|
+| 15,000 connections | 0.9 | 100%, with a lag of about 2 s | 80% | Two were disconnected, for 3 s |
+| | 0.5 | 37%, and 20% in the worst 5 s | 40% | 15 s |
+| 396 hubs | 0.9 | 73% | 80% | 29 s |
+| | 0.5 | 31% | 40% | 17 s |
+
+The machine's load was 80 to 180. In the third row the gateway still lagged after the limit had ended, so other programs took part of its CPU. Only the gateway was limited, and no run reached the end of its audit.
+
+**What stands in the way:** setpoints do not fall with the fleet, because the remaining batteries take over the power. With 31% of the hubs, the gateway still applied 70% as many. Its ticks and grants are fixed, and
+the compilers took another tenth of the quota. Keeping every hub, and reading only every third status into the control loop, might do better. It was not built.
+
 ## The order of handshakes
 
 **Newest first was wrong while the queue never empties.** A fleet that connects at a gateway's pace left its first handshakes waiting until their clients moved: 6,104 of 72,000 in one run. Each later returned to

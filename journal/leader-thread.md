@@ -266,8 +266,8 @@ compiled code does not survive the real fleet's branches. That guess was wrong; 
 ### Why a successor was cold
 
 A follower's compilation log, at 2,000,000 batteries, showed the cause. At its election the innermost loops of the split (`limitSetpoints`, `addValues`, `writeBlock`) were still in profiling code, whose counters the parallel
-loop's threads share. The warm-up had queued them for the optimizing compiler. But that compiler has the lowest priority and a long queue at start-up, and the JVM drops a queued method that has not run for 50 ms. Only about 70 compiled methods were
-discarded at the election, and one of them in the split: a descending loop that failed its check of the limit.
+loop's threads share. The warm-up had queued them for the optimizing compiler. But that compiler has the lowest priority and a long queue at start-up, and the JVM drops a queued method that has not run for 50 ms. Another run had only about 70 deoptimizations
+around the election, and one cause of them in the split: a descending loop that failed its check of the limit.
 
 | Option | Result |
 |---|---|
@@ -295,7 +295,7 @@ On those hosts a quarter of the node thread's samples were in `epoll_wait` and `
 ### Result
 
 `LeaderBenchmark` at 2,000,000 batteries, `19f9d706` against the first three changes above, with the compiler options, the [higher bound of floods](floods.md#the-bound-was-too-low-for-large-fleets) and the smaller heap.
-They alternated, two benchmarks at once on 16 CPUs each of an idle machine. The site was lost for 10 s. One earlier run reached the script's time limit, which included its import.
+They alternated, with two benchmarks at once on 16 CPUs each of an idle machine. The site was lost for 10 s. One earlier run reached the script's time limit, which included its import.
 
 | Regions; lost replicas | Commit | Node thread before the fault | Longest task before it, ms | Longest acknowledgement after the loss; after the return | Over 500 ms, of 2,480 |
 |---|---|---|---|---|---|
@@ -304,7 +304,7 @@ They alternated, two benchmarks at once on 16 CPUs each of an idle machine. The 
 | 40; two followers | Earlier | 45%, 43%, 47% | 11, 10, 11 | 258, 222, 350; 415, 570, 418 | 0, 12, 0 |
 | | Later | 40%, 40%, 39% | 23, 22, 10 | 177, 224, 247; 699, 339, 447 | 22, 0, 0 |
 
-The benchmark's phases begin a second early, so with 330 regions these are mostly not the instructions of the election itself. The link threads stayed at 1.0 to 1.2 cores. In the 7 s of the return, the node thread waited 0.9 to 1.7 s for a CPU.
+The link threads stayed at 1.0 to 1.2 cores. In the 7 s of the later runs' return, the node thread waited 0.9 to 1.7 s for a CPU.
 
 One run at 4,000,000 batteries in 330 regions had all changes, and lost the leader's site. The leader had six CPUs and the rest fourteen, on a machine with a load of 45 to 100. Nothing was refused.
 

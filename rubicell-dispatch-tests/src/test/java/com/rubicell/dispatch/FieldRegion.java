@@ -136,6 +136,15 @@ final class FieldRegion {
     }
   }
 
+  /** Makes the first gateway's batteries send only statuses for {@code durationMillis}. */
+  void delayReadings(int durationMillis) {
+    for (int index = 0; index < batteries.size(); index += GATEWAY_COUNT) {
+      FieldBattery battery = batteries.get(index);
+      battery.sendsReadings = false;
+      fixture.simulation.schedule(durationMillis * 1_000_000L, () -> battery.sendsReadings = true);
+    }
+  }
+
   /** Runs for {@code seconds}, and returns the mean output in them. */
   double measureOutputWatts(int seconds) {
     fixture.runForMillis(1000L * seconds);

@@ -61,6 +61,18 @@ class FieldTrackingTest {
     assertWindows(region, 1_500_000, 3, 0.01);
   }
 
+  /**
+   * A hub confirms its setpoints before it sends a reading, so those batteries are held and
+   * missing.
+   */
+  @Test
+  void countsAHeldBatteryOnceBeforeItsFirstReading() {
+    var region = startLevel(1_900_000);
+    region.loseSite(/* hasLeader= */ false, 0, 500);
+    region.delayReadings(4_500);
+    assertWindows(region, 1_900_000, 3, 0.01);
+  }
+
   private static FieldRegion startLevel(long watts) {
     var region = new FieldRegion(1, 3 * BATTERY_COUNT / 2, MODEL, /* hasHomes= */ true);
     region.fixture.requireAccepted(region.fixture.createRequest("level", watts, "north"));

@@ -81,6 +81,9 @@ final class RegionTotals {
     if (hasReading && session.hasKnownCommand()) {
       table.setFlags(session.row, MONITORED);
       releasedWatts = outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
+    } else if (!hasReading && inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
+      // The leader still counts this battery's home among the missing ones.
+      releasedWatts = 0;
     } else {
       releasedWatts =
           outputs.addUnmeteredBattery(

@@ -32,6 +32,16 @@ The final build ran on 12 new seeds, with renewals in the cycle of PUBACKs. The 
 | 8%, 30 s | Not run | 2.6% | 4.6% |
 | 8%, moving back for 100 s | 0.4% | 0.3% | 0.7% |
 
+## On a cluster
+
+`evening --scale 0.04 --regions 4 --batteries-per-connection 20 --duration-s 135 --seed 4107` ran with 13 random faults, on four CPUs of a busy machine. Three killed one of its two gateways, so that half to all of the batteries moved within 3.5 s.
+It had no violation, but the worst of 40 windows was 6.5% off, which the simulation had not shown.
+
+A hub confirms its setpoints before it sends a reading, so for a second its batteries counted both as held and as missing. `HomeEstimate` kept that error as the output of the missing homes, until the last of them was known, 25 s later.
+That fault came with the fourth row above. A battery without a first reading now counts only as missing, and the same run had 1.8%. Each is one run. The 1.8% was not traced; it is in 1,330 homes at an import of 591 kW.
+
+No cluster has lost a site with slow reconnections since these changes.
+
 ## When a lease ends
 
 A lease is 80% to 100% of the hold timeout, by a hash of the battery's offset, which the leader can compute too. Only the lost gateway knew the time since its last renewal, which is up to 3 or 4 s.

@@ -155,7 +155,7 @@ A model that wrote no product code read every changed or deleted line of a test 
 
 ## Changes of voters and shards
 
-Another model that wrote no product code read every changed or deleted line of a test or checker from `b13ee025` to `88e05930`, and the exemptions that the previous reviewer had added to the history checker.
+Another model that wrote no product code read every changed or deleted line of a test or checker from `b13ee025` to `5dae1ebb`, and the exemptions that the previous reviewer had added to the history checker.
 No released fixture or golden vector was modified.
 
 | Change | Verdict | Action |
@@ -163,7 +163,7 @@ No released fixture or golden vector was modified.
 | The history checker excused an `idle` record after any earlier setpoint of 0 W | Looser than needed. A hold counted too, and so did one that other setpoints preceded. | Only a release that directly follows the running setpoint counts. |
 | It accepted the refusal of any booking of 0 W that names a later booking | Looser than the docs, in which only an imported baseline provides energy or room | That baseline must oppose the later booking. |
 | It excused any reported, unsent instruction while one gateway was starved | Looser than the promise. The other gateway could have dropped setpoints too. | No battery with power may have stayed at the other gateway. The self-test has that case. |
-| `HomesTest` allows 3,360 W for 3 s | Looser than needed. One second is 2,659 W off, and no other over 1,548 W. | At most one second may exceed 2,000 W. |
+| `HomesTest` allows 3,360 W for 3 s | Looser than needed. One second is 2,659 W off, and no other over 1,548 W. | Only that second may exceed 2,000 W, and 1,000 W holds from 8 s. |
 | `ControlLoopTest` allows slowly ramping inverters 0.6% | Looser than before, but within the target of 1%. Its new bound of 0.2% on each seed's setpoints catches the wrong trim for which the old bound was chosen. | None |
 | `BookingScheduleTest` expects an offer of 4,491 W, not 4,500 W | As exact. The margin applies only beside over 8 flows in both directions, for which the docs state 97%. An offer in one direction keeps none. | None |
 | `TestVtn` checks requests against the contract, and no longer for ten required members | Stricter with the contract's file. Without it, nothing is validated. | None |
@@ -171,6 +171,13 @@ No released fixture or golden vector was modified.
 | The simulation's `ReadingChecker` and `StatementChecker` allow a copy in a second shard, even an altered one | **Looser than P3** for a device that sends two values, since the first committed need not count. The shard must be one that the gateway could know. | The promise states that limit. The history checker still requires the acknowledged value. |
 | The simulation's `P1_DURABILITY` and `SimulatedReplica` count a majority with the product's `isQuorum` | Looser: one mistake would pass both. | The simulation counts for itself. The history checker pauses the present voters' majority after each change. |
 | `ClusterConfigurationTest` no longer refuses two dispatch replicas or two of a shard; `StorageFaultTest` names storage version 6 | They follow the changed rules. | None |
+| `CpuStarvationTest` loses two expected failures | **Looser.** Neither is fixed: an instruction can be accepted as a stall begins, and an acknowledgement can take over 500 ms without idle CPU. A new test requires that the feed reports each miss. | None |
+| `SlowGatewayTest`, `GatewayLossTest` and `GatewayDeliveryTest` expect a lost gateway's batteries offline after 8 to 15 s, not 6 s | As exact, for a changed rule, and within the 30 s that liveness allows. Capacity counts those batteries for longer. | None |
+| `RandomBookingTest` asserts 90% of the exact offer, and `ExactOffer` weighs bookings 10^6, not 10^3 | Stricter. The weight lowers the reference only where it had given up booked energy, and the test still bounds each offer from above. | None |
+| `BookedEnergyTest` books 1,000 spans, not 500, before it expects a pause | The same limits. The pause follows the work, which became less. | None |
+| `NodeContextTest` allows one empty frame before a replaced link ends | As strict: any other byte, or a second frame, fails it. | None |
+| In seeds that change voters, the simulation makes no other clock wrong beside a replica's | **Looser,** after a seed failed with three wrong clocks of five, which is a documented limit. It also drops runs in which a minority is wrong. Other seeds keep those. | None |
+| `MinimumSetpointTest` runs 10 ms before its first comparison; `RestrictionTest` expects an event for each part | The same tolerance; as exact, for a changed rule | None |
 | `MeteringFixture`, `StreamBatchTest`, two seeded bugs' contexts, fixtures and changed signatures | The same assertions | None |
 
 ## Promises that became narrower

@@ -80,3 +80,18 @@ One later seed dated an entry 4.9 s ahead. All replicas had restarted with two v
 that one. Two must follow the hosts, or one slow clock would hold journal time back. That is outside the fault model, so seeds that change voters now give a replica a wrong clock only if no other host has one.
 
 The simulation's `[hosts]` never changes, and it has no settler that signs. Only the tests with real processes cover those.
+
+## Growth under load
+
+These are all complete runs of `grow_under_load.py`, on a machine that other work shared. Each killed ten nodes, among them the dispatch leader three times. None had a violation, and each counted every acknowledged reading once.
+
+| CPUs | Batteries | Accepted | Acknowledgement p50, p99, maximum | Readings | Verdict |
+|---:|---:|---:|---|---:|---|
+| 20 | 3,600 | 5,000 of 5,000 | 9, 104, 236 ms | 606,149 | Failed: the load ended before `authority retire` did |
+| 20 | 9,000 | 6,680 of 6,680 | 9, 159, 290 ms | 1,812,149 | The same |
+| 4 | 900 | 8,360 of 8,360 | 53, 637, 1,665 ms | 240,510 | Every step was under load. Failed on latency, with 25 processes on four CPUs |
+
+In the second run, `retire` was refused until the simulated clients had exited. The probable cause is a battery's handshake that began with the old certificate, when its gateway was killed, and ended after its turn to reconnect.
+Two smaller runs did not reproduce it. The simulator now closes such handshakes, and the third run had no delay.
+
+The run also showed that an operator's program had to restart to use a renewed certificate. `ApiClient.open` now follows its directory, and opens each connection before it closes the old one.

@@ -60,11 +60,11 @@ The target is missed: 2.1 µs against 1.5. Nine tenths is the node thread, whose
 **The limit is instructions, and not memory.** A session has about 790 bytes, and is visited twice in a battery-second, which at 5 GB/s would be 0.3 µs, or 0.6 cores. But:
 
 - **Making each session half as large again cost only 4% to 6%,** with every added cache line used by each status and command (1,491, 1,580, 1,448 → 1,586, 1,673, 1,506 ns). Halving it would gain about as little.
-- With 2,016 batteries, whose sessions take 2 MB, reports and commands cost as much for each battery as with 180,000.
+- With 2,016 batteries, whose sessions take 2 MB, reports and commands cost as much for each battery as with 180,000. The simulated leader shares the caches, so this is weaker evidence.
 - In a profile by address, the 30 hottest instructions, which are mostly first accesses, have 23% of the samples. The rest is spread over 6,800 addresses.
 
 So columns for a whole session were not built. They would also make each field of a command another miss, because a write reaches only an eighth of a hub's batteries.
-Without any stall the process would take about 1.65 µs, which is still above the target. Going further needs less logic for each event, such as monitoring a battery's response less often than every second,
+Without those stalls the process would take about 1.65 µs, which is still above the target. Going further needs less logic for each event, such as monitoring a battery's response less often than every second,
 or fewer setpoints from the split. Both would change the control loop.
 
 ### What gained too little

@@ -93,3 +93,10 @@ so 3.4% of the setpoints expire and are sent again. The other 64 ms are time in 
 
 **After the loss of a site,** a third of the batteries get nothing until their hubs have moved, so the p99 of 5 s was the time to move: 3.25 s of silence, 1 s for a PINGRESP, and then the handshake and the attachments.
 The 3.25 s allow for batched PUBACKs, which a hub never gets. Its client now pings after 1.6 s. A hub therefore also leaves a gateway that stalls for 1.6 to 2.6 s, where it took 3.25 to 4.25 s.
+
+One run of each build had 18,000 batteries, 200 to a hub, at 2,000 instructions a minute, with `--event 8000,pause,site,18000` on 4 shared CPUs. Neither had a violation. The new build has other changes too.
+
+| ms | Reconnection p50; p99 | Delivery p99; maximum |
+|---|---|---|
+| `19f9d706` | 4,238; 4,640 | 2,992; 5,174 |
+| With the earlier ping | 2,510; 2,669 | 1,158; 2,170 |

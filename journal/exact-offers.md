@@ -58,6 +58,11 @@ No level within a range was refused, and none above it accepted. These are CPU m
 
 So a region that is sold out costs three to six times what it did, on background threads. What stands in the way is that an interior-point method has no warm start, although neighbouring half hours have nearly the same program.
 
+On a running cluster with homes, restrictions and an imported baseline, 96 random half hours of the declarations were tried through a change of leader. No booking within a range was refused, and none 20 W above a limit accepted.
+
+Delivering such schedules in the simulation found two faults of the re-splits: [rounding](bugs/rounding-started-an-idle-battery.md) and [empty batteries](bugs/empty-battery-stayed-out-of-the-plan.md).
+Each of 24 schedules with 24 or 30 blocks delivered at least 99.2% of every booking in its last run, but only 4 ran again after the second fix.
+
 ## Wrong guesses
 
 - **That a weight of 1,000 protects the other bookings.** A joule that one gives up can be worth thousands to the candidate. The test's own solver had that weight, and overstated 2 offers in 3,918, one of them fourfold. It now has 1,000,000.

@@ -163,7 +163,7 @@ class BatteryClientTest {
     refusesConnections = true;
     runSeconds(11);
     int attemptCount = attempts.size();
-    runSeconds(6);
+    runMillis(6000); // Any longer interval can hold a fourth attempt, at some phases.
     assertEquals(attemptCount + 3, attempts.size());
     assertEquals(Set.of(GATEWAYS.getFirst()), Set.copyOf(attempts.subList(2, attempts.size())));
 

@@ -116,15 +116,20 @@ These runs had 150 batteries, on 4 CPUs of a shared host.
 |---|---|---:|---:|---|
 | `19f9d706` | `--seed 120101`, starved gateways and a flood | 5,088 | 29,931 | Two gateways counted the batteries that had left a starved one: `reporting_count` was 25 in a region of 20. Another report was the checker's, whose batteries confirmed a setpoint after their history was written |
 | After `cdec6d3c` | `--seed 120102 --add-shard --small-retention`, 12 changes of a voter and 4 rebalances | 6,352 | 37,212 | No violation. The self-test detected all 107 mutations |
+| `5dae1ebb` | `--seed 120101`, five starved gateways, after the fix of those totals | 4,116 | 24,235 | No violation |
+| `f0e3cd36` | `--seed 125902 --gb-balancing`, on 8 CPUs: changes of voters, all nodes killed, a cut-off site, a flood and starved gateways | 3,743 | 27,545 | One report, the checker's: it took a leader that its own fault had just killed for one that had exited |
 
 | Separate trial | Result |
 |---|---|
-| 44 bookings of up to the whole offer, with homes | 43 were delivered to 99.3%. One got 98.6%, and was not reported at risk |
+| 44 bookings of up to the whole offer, with homes | 43 were delivered to 99.3%. One got 98.6%, and 98.8% at `4ccb6eb3`, without an `at_risk` event |
 | 25 rounds of random OpenADR events, with two instances and killed leaders | Schedules and limits equalled those of the priority rule, and the usage report equalled the statements |
 | `sigsum-witness` with an outage, lost state, a settler down, and a fork | Each gave the documented alarm, or none |
 | Floods of 4,000 instructions, with a cease and with a killed leader | Each id had one final outcome. Another identity waited at most 285 ms without the kill |
 | A day of 90 homes in four minutes, with limits, opt-outs, a change of zone, cut-off batteries and a killed leader | No setpoints exceeded a limit, the audit passed, and both payouts were equal |
 | Growth to five voters and three shards with kills, a shrink after a lost host, and a restore. Every reading was sent again after the growth and the restore | All totals were those of the acknowledged readings |
+| Clusters of `e105f15`, `da58602` and `1e4f68d7` upgraded to `f0e3cd36`, grown, rebalanced, corrected and restored | The old statements were unchanged, three old periods of each were corrected, and both verifiers accepted every bundle |
+| Two settlers added beside a running audit, then two of five down, and a restore | No alarm, and both verifiers accepted every bundle |
+| 40,000 restrictions added and ended four times, with the leader killed during each request | Each request took effect whole |
 
 ## Review of changed tests
 

@@ -90,6 +90,7 @@ These are all complete runs of `grow_under_load.py`, on a machine that other wor
 | 20 | 3,600 | 5,000 of 5,000 | 9, 104, 236 ms | 606,149 | Failed: the load ended before `authority retire` did |
 | 20 | 9,000 | 6,680 of 6,680 | 9, 159, 290 ms | 1,812,149 | The same |
 | 4 | 900 | 8,360 of 8,360 | 53, 637, 1,665 ms | 240,510 | Every step was under load. Failed on latency, with 25 processes on four CPUs |
+| 16 | 9,000 | 6,680 of 6,680 | 4, 75, 257 ms | 2,004,357 | **Passed,** at `f0e3cd36`, run by a model that wrote none of it |
 
 In the second run, `retire` was refused until the simulated clients had exited. The probable cause is a battery's handshake that began with the old certificate, when its gateway was killed, and ended after its turn to reconnect.
 Two smaller runs did not reproduce it. The simulator now closes such handshakes, and the third run had no delay.

@@ -34,6 +34,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Projecting energy through a schedule](booked-energy.md)
 - [Exact offers](exact-offers.md)
 - [Restrictions](restrictions.md)
+- [Large requests for restrictions](large-restriction-requests.md)
 - [Live telemetry and declarations](telemetry.md)
 - [Outcomes and fleet imports](outcomes-and-imports.md)
 - [Instructions that an outage leaves unsent](unsent-instructions.md)
@@ -63,6 +64,8 @@ named `collected-*` hold the smaller ones of an area.
 - [Gateway I/O](gateway-io.md)
 - [A gateway's cost for a battery-second](gateway-cost.md)
 - [The cost of a gateway's delivery logic](delivery-cost.md)
+- [A gateway's cost behind hubs](hub-cost.md)
+- [The cost of a handshake](handshake-cost.md)
 - [The reconnect storm at the gateway](reconnect-storm.md)
 - [Losing a site](site-loss.md)
 

@@ -362,12 +362,14 @@ class FaultInjector:
         await self.wait_until_ready()
         await self.terminate_leaders()
 
-    async def run_voter_command(self, journal_id: int, nodes: list[str], is_voter: bool) -> None:
-        """Adds or removes nodes, whose journal has no other non-voter, and records what the voters then report."""
+    async def run_voter_command(self, nodes: list[str], is_voter: bool) -> None:
         verb = "add-voter" if is_voter else "remove-voter"
         self.actions.append((get_time(), f"{verb} {' '.join(nodes)}"))
         if not await run_until_success(self.cluster, self.history, "cluster", verb, *nodes, "--reason", "check"):
             raise TimeoutError(f"{verb} failed for {nodes}")
+
+    async def record_voter_change(self, journal_id: int, nodes: list[str], is_voter: bool) -> None:
+        """Records what the voters report after a change of nodes, whose journal has no other non-voter."""
         await self.wait_until_ready()
         await asyncio.sleep(1)
         voters = [node for node in JOURNAL_NODES[journal_id] if is_voter or node not in nodes]
@@ -388,10 +390,10 @@ class FaultInjector:
         changed, kept = replicas[:count], replicas[count:]
         for is_voter, paused in ((False, kept[: (len(kept) + 1) // 2]), (True, changed + kept[:1])):
             await asyncio.gather(
-                self.run_voter_command(journal_id, changed, is_voter),
+                self.run_voter_command(changed, is_voter),
                 disturb_leader(self.generator.uniform(0.5, 3), self.generator.choice(("", "intact", "empty", "old"))),
             )
-            await self.wait_until_ready()
+            await self.record_voter_change(journal_id, changed, is_voter)
             await self.pause_quorum(journal_id, paused, 2)
 
     async def block_links(self, links: Links, duration_s: float, loss: QuorumLoss | None = None) -> None:

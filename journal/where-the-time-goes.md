@@ -122,11 +122,28 @@ The operator of the first attempt did not start, which gave a run without instru
 **The hops.** Beside the workload, a TCP echo between the replicas' hosts took 2 to 5 ms on average and up to 26 at p99, one from the client 4 to 6 ms, and an fsync 0.5 to 1.5.
 So this network's limit for a typical acknowledgement is 11 ms, not 7.
 
+## The same machines twice, at `f0e3cd36`
+
+No machine was left out, and neither run refused an instruction. The first took 111 ms at p50, 620 at p99 and **1,022 at most, with 215 over 500 ms.** Its history check was not completed: some histories were copied while their simulators still wrote them.
+The host of `dispatch-0` lost 4.6 of its 8 cores throughout, and every commit needed it once the site was gone. The slowest came at the loss, and in two handovers 20 s after the return.
+
+Was that the hosts, or the code? The second run gave the nine replicas' roles to the machines that had lost the least, and the worst machines to gateways. It took **55, 272 and 396 ms,** with one election.
+That points to the hosts. It does not make the first run pass: a leader that hands over because a needed follower is slow makes things worse, and that is still open.
+
+| Phase of the second run | Limit | Half; 90%; last host, or typical; slowest 1% | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| An instruction, no fault | 11; 95 ms | 35; 228 ms | Typical: client and api node 15, commit 12, barrier 8 | Setpoints in flight |
+| Gateways, no fault | 29 cores | 51 to 58 cores. Node thread: 24; 29; 33 µs | Of a gateway's core: 0.13 computing, 0.16 sending | Slower machines |
+| An instruction in the 2 s after the loss | 250 ms | 93; 266 ms | Slowest: barrier 194 | The silent gateways' window |
+| An instruction during reconnection | 11; 95 ms | 92; 286 ms | Typical: barrier 40, commit 28 | Setpoints in flight |
+| Reconnection of 99% of a host's lost batteries | 8.4 s | 14; 21; 33 s | 0.19 computing, 0.23 sending, 0.22 handshakes, 0.06 compiling and collecting | Withheld CPU |
+| An instruction from 20 s after the return | 11; 95 ms | 85; 353 ms | Slowest: barrier 206, client and api node 65, commit 62 | Setpoints in flight, while batteries move back |
+
 ## What stands in the way
 
 | Measure | Against its limit | The obstacle, and the measurement |
 |---|---|---|
-| Gateways' CPU | 1.8 to 2.1 times | Half of the node thread is the kernel, for 1.1 packets received and 0.5 writes in a battery-second. Fewer packets would change the protocol. [The budget](gateway-cost.md#the-budget-and-what-stands-in-the-way) has the rest |
-| Reconnection | 2 times for half of the hosts, and 3 for 90% | CPU. Serving its batteries takes 0.43 of a gateway's core, where the limit assumes 0.26 |
-| The typical acknowledgement | 5 times | 28 ms in the commit and the api hop, which take 6.5 ms on one machine. The tunnels and withheld CPU are the likely cause, but no hop has been timed. That is the next measurement |
-| The slowest 1% | 2.6 times | One late answer among many setpoints holds a barrier for its whole window, and 2.5% of setpoints expire |
+| Gateways' CPU | 1.8 to 2 times | Half of the node thread is the kernel, for 1.1 packets received and 0.5 writes in a battery-second. Fewer packets would change the protocol. [The budget](gateway-cost.md#the-budget-and-what-stands-in-the-way) has the rest |
+| Reconnection | 1.7 times for half of the hosts, and 2.5 for 90% | CPU. Serving its batteries takes 0.42 of a gateway's core, where the limit assumes 0.26, and [cryptography is 60% of a handshake](handshake-cost.md) |
+| The typical acknowledgement | 3 times | The commit and the api hop take 26 ms, of which plain round trips and an fsync explain 11. The rest is not traced |
+| The slowest 1% | 2.4 times | One late answer among many setpoints holds a barrier for its whole window, and 2.5% of setpoints expire |

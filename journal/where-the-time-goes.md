@@ -128,7 +128,7 @@ No machine was left out, and neither run refused an instruction. The first took 
 The host of `dispatch-0` lost 4.6 of its 8 cores throughout, and every commit needed it once the site was gone. The slowest came at the loss, and in two handovers 20 s after the return.
 
 Was that the hosts, or the code? The second run gave the nine replicas' roles to the machines that had lost the least, and the worst machines to gateways. It took **55, 272 and 396 ms,** with one election.
-That points to the hosts. It does not make the first run pass: a leader that hands over because a needed follower is slow makes things worse, and that is still open.
+That points to the hosts. It does not make the first run pass, and why its handovers took so long is not traced.
 
 | Phase of the second run | Limit | Half; 90%; last host, or typical; slowest 1% | Where the time went | Why the last were last |
 |---|---|---|---|---|

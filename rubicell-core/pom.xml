@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.rubicell</groupId>
     <artifactId>rubicell</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>rubicell-core</artifactId>
   <description>The deterministic environment, the record codec, the entry format and the hash chain</description>

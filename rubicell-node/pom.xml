@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.rubicell</groupId>
     <artifactId>rubicell</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>rubicell-node</artifactId>
   <description>Wiring of each role and the local cluster launcher</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.rubicell</groupId>
     <artifactId>rubicell</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>rubicell-verifier</artifactId>
   <description>Offline bundle replay</description>

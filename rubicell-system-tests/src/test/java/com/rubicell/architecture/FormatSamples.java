@@ -26,6 +26,12 @@ import java.util.stream.IntStream;
 final class FormatSamples {
   private static final int MAX_ATTEMPT_COUNT = 200_000;
 
+  /** After this many refused attempts, a record's components may be empty or negative. */
+  private static final int FULL_ATTEMPT_COUNT = 2_000;
+
+  private static final Map<Class<?>, Object> EMPTY_VALUES =
+      Map.of(String.class, "", List.class, List.of(), Optional.class, Optional.empty());
+
   /** The least that a profile may have. */
   private static final int ELEMENT_COUNT = 2;
 
@@ -34,6 +40,11 @@ final class FormatSamples {
 
   /** Repeating the search for each nested record would take exponential time. */
   private final Map<Class<?>, Object[]> acceptedByType = new HashMap<>();
+
+  /** The records that refused {@link #FULL_ATTEMPT_COUNT} attempts. */
+  private final Set<Class<?>> constrainedTypes = new HashSet<>();
+
+  private int constrainedDepth;
 
   FormatSamples(int version) {
     this.version = version;
@@ -147,11 +158,14 @@ final class FormatSamples {
       case Class<?> raw when raw == Digest.class -> Digest.compute(new byte[] {(byte) number});
       // Only a retry has this bound. A record with a key or a digest needs 64 hexadecimal digits.
       case Class<?> raw when raw == String.class && bound == 8 -> Digest.ZERO.toHex();
+      case Class<?> raw when raw == String.class && constrainedDepth > 0 && bound == 4 ->
+          "operator:a" + number;
       case Class<?> raw when raw == String.class -> "a" + number;
       case Class<?> raw when raw == boolean.class || raw == Boolean.class -> number % 2 == 1;
       case Class<?> raw when raw == byte.class -> (byte) number;
       case Class<?> raw when raw == short.class -> (short) number;
-      case Class<?> raw when raw == int.class || raw == Integer.class -> number;
+      case Class<?> raw when raw == int.class || raw == Integer.class ->
+          constrainedDepth > 0 && random.nextInt(4) == 0 ? -number : number;
       case Class<?> raw when raw == long.class || raw == Long.class -> (long) number;
       case Class<?> raw when raw.isArray() -> {
         int length = bound == 1 && random.nextBoolean() ? 0 : ELEMENT_COUNT;
@@ -177,7 +191,11 @@ final class FormatSamples {
     constructor.setAccessible(true);
     Object[] accepted = acceptedByType.get(type);
     for (int attempt = 0; ; attempt++) {
-
+      if (attempt == FULL_ATTEMPT_COUNT) {
+        constrainedTypes.add(type);
+      }
+      boolean isConstrained = constrainedTypes.contains(type);
+      constrainedDepth += isConstrained ? 1 : 0;
       Object[] arguments = new Object[components.length];
       for (int index = 0; index < arguments.length; index++) {
         int bound = attempt < 5 ? Byte.MAX_VALUE : 1 << random.nextInt(4);
@@ -187,7 +205,11 @@ final class FormatSamples {
             accepted != null && isFlat && random.nextInt(4) > 0
                 ? accepted[index]
                 : createValue(components[index].getGenericType(), bound);
+        if (isConstrained && random.nextInt(4) == 0) {
+          arguments[index] = EMPTY_VALUES.getOrDefault(componentClass, arguments[index]);
+        }
       }
+      constrainedDepth -= isConstrained ? 1 : 0;
       try {
         Object value = constructor.newInstance(arguments);
         acceptedByType.put(type, arguments);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Uses a cluster through the Python client that openapi-generator makes of its OpenAPI document.
  */
 final class GeneratedClientTest {
-  /** Names a Python virtual environment that also holds the generator. See {@code .ci/run}. */
+  /** Names a Python environment that also holds the generator. See {@code .ci/run}. */
   private static final String TOOLS_VARIABLE = "RUBICELL_OPENAPI_TOOLS";
 
   @Test

@@ -30,7 +30,7 @@ class StoredFormatTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void verifiesTheStoredBundles(int version) throws Exception {
     extractFixture(version, "/", directory);
     String output =
@@ -46,7 +46,7 @@ class StoredFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void startsReplicasOnTheStoredDataDirectories(int version) throws Exception {
     Path fixture = directory.resolve("fixture");
     extractFixture(version, "/", fixture);

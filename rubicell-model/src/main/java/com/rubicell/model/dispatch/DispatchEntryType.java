@@ -1,6 +1,5 @@
 package com.rubicell.model.dispatch;
 
-import com.rubicell.protocol.FormatVersion;
 import com.rubicell.protocol.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -99,8 +98,9 @@ public enum DispatchEntryType {
   /** Selects the components of the payload. Of two types with one class, the later is written. */
   private final int formatVersion;
 
+  /** Declares a type of format version 6 or earlier. A later type names its version. */
   DispatchEntryType(int number, Class<? extends DispatchEntry> payloadClass) {
-    this(number, payloadClass, FormatVersion.COMMON);
+    this(number, payloadClass, 6);
   }
 
   DispatchEntryType(int number, Class<? extends DispatchEntry> payloadClass, int formatVersion) {

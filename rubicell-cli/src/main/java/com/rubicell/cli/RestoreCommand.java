@@ -132,7 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
       if (!journal.complete()) {
         lost.add(
             (isDispatch
-                    ? "any instructions, fleet changes, rulesets and prices"
+                    ? "any instructions, fleet changes, inclusions, rulesets, prices, baselines, meter corrections and revision requests, and any exclusions, restrictions and revocations that no settler had archived,"
                     : "any readings of " + name)
                 + " after "
                 + end);
@@ -146,7 +146,9 @@ public final class RestoreCommand implements Callable<Integer> {
       }
     }
     if (report.repeatedRestrictionCount() > 0) {
-      recovered.add(report.repeatedRestrictionCount() + " later exclusions and revocations");
+      recovered.add(
+          report.repeatedRestrictionCount()
+              + " later changes of exclusions, restrictions and revocations");
     }
     report.uncertainInstructionIds().forEach(id -> uncertain.add("instruction " + id));
     if (!lost.isEmpty()) {
@@ -170,7 +172,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     report
         .missingRestrictions()
-        .forEach(path -> lost.add("the exclusion or revocation in " + path));
+        .forEach(path -> lost.add("the exclusion, restriction or revocation in " + path));
     report
         .discardedEntries()
         .forEach(

@@ -10,11 +10,8 @@ import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply.CommandResult;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.model.dispatch.ArchiveProgress;
-import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.model.dispatch.RevocationEntry;
-import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -303,20 +300,95 @@ public final class DispatchClient {
   }
 
   /**
-   * Returns false for what a full or overloaded journal must still take: reads, requests that stop
-   * batteries or shut out a client, and each step towards archiving, which frees the disk.
+   * Returns false for what a full or overloaded journal must still take: reads, ceases and
+   * cancellations, revocations, and each step towards archiving, which frees the disk. No switch
+   * has a default branch, so that each new request and entry type must be classified.
    */
   public static boolean needsAdmission(DispatchRequest request) {
     return switch (request) {
       case DispatchRequest.Query _ -> false;
       case DispatchRequest.Submit submission -> !submission.isStop();
       case DispatchRequest.Append append ->
-          switch (append.entry()) {
-            case ArchiveProgress _, StatementDigest _, KeyAnnouncement _, RevocationEntry _ ->
-                false;
-            default -> true;
-          };
-      default -> true;
+          needsAdmission(DispatchEntryType.findByNumber(append.entry().getType()).orElseThrow());
+      case DispatchRequest.ChangeBatteries _,
+          DispatchRequest.StagePartWithoutHubs _,
+          DispatchRequest.ImportMarketValues _ ->
+          true;
+    };
+  }
+
+  private static boolean needsAdmission(DispatchEntryType type) {
+    return switch (type) {
+      case ARCHIVE_PROGRESS,
+          STATEMENT_DIGEST,
+          KEY_ANNOUNCEMENT,
+          REVOCATION,
+          IDENTITY_REVOCATION,
+          SIGNING_KEY_RETIREMENT ->
+          false;
+      case GENESIS,
+          EPOCH_CHANGE,
+          ENROLMENT,
+          BATTERY_MOVE,
+          BATTERY_RETIREMENT,
+          RATING_CHANGE,
+          BATTERY_EXCLUSION,
+          FLEET_IMPORT_PART,
+          INSTRUCTION,
+          RESPLIT,
+          REFUSAL,
+          REFUSED_ATTEMPTS,
+          AVAILABILITY,
+          GATEWAY_REGISTRATION,
+          DELIVERY,
+          RULESET,
+          BASELINE,
+          BID_OFFER_PRICES,
+          SYSTEM_PRICE,
+          SEAL,
+          SHARD_ADDITION,
+          REVISION_REQUEST,
+          FLEET_IMPORT_END,
+          SPAN_INSTRUCTION,
+          CANCELLATION,
+          OVERTAKE,
+          INSTRUCTION_WITH_TERMS,
+          RESPLIT_WITH_TERMS,
+          CANCELLATION_WITH_SEQUENCE,
+          RULESET_WITHDRAWAL,
+          RATING_RESTATEMENT,
+          SYSTEM_PRICE_VERSION,
+          BID_OFFER_LADDERS,
+          MEASURED_BASELINE,
+          OFFLINE_BATTERIES,
+          POWER_LIMITS,
+          SPARSE_DELIVERY,
+          TRIMMED_RESPLIT,
+          FLEET_IMPORT_PART_WITH_RESERVES,
+          RESERVE_CHANGE,
+          EXCLUSION_EXPIRY,
+          DERIVED_BASELINE,
+          METER_CORRECTION_PROPOSAL,
+          METER_CORRECTION_DECISION,
+          METER_CORRECTION,
+          SEAL_DELAY,
+          FLEET_IMPORT_PART_WITH_ZONES,
+          ZONE_CHANGE,
+          HOUSEHOLD_CHANGE,
+          RESTRICTION_ADDITION,
+          RESTRICTION_END,
+          RESTRICTION_PARTS,
+          ZONE_SHARES,
+          RESTRICTION_GUARANTEE,
+          FLEET_CHANGE_BATCHING,
+          EXCLUSION_BY_ID,
+          CARRIED_LADDERS,
+          MARKET_IMPORT_RECORD,
+          BOOKING_RISK,
+          DECLARATION_CHANGE,
+          SHARD_REBALANCE,
+          CARRIED_PRICES ->
+          true;
     };
   }
 

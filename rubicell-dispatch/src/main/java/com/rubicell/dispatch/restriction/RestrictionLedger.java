@@ -165,6 +165,10 @@ public final class RestrictionLedger {
     return !pendingParts.payloads().isEmpty();
   }
 
+  public RestrictionParts getPendingParts() {
+    return pendingParts;
+  }
+
   public DispatchEntry decodeNextPart() {
     return pendingParts.decodePart(0);
   }

@@ -181,7 +181,8 @@ public final class ClusterRestorer {
       sources.requireArchive(state.getRegistry());
     }
     sources.requireSigningKeys(signedSealNumber + 1);
-    LostRestrictions restrictions = readLostRestrictions(state, signedSealNumber);
+    LostRestrictions restrictions =
+        readLostRestrictions(state, gapEditor.getPartsInGaps(), signedSealNumber);
     OptionalInt rebalancedShard = findLastShardOfLostRebalance(state);
     boolean isComplete =
         intersectsEveryMajority(dispatch)
@@ -196,13 +197,14 @@ public final class ClusterRestorer {
             ? journals.stream().mapToLong(RecoveredJournal::getLastTimeMillis).max().orElseThrow()
             : dispatch.getLastTimeMillis();
     // The first leader journals the new epoch, because its time must follow every lost instruction.
-    for (DispatchEntry entry :
-        Stream.concat(
-                FleetCease.createCease(
-                    state, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
-                    .stream(),
-                restrictions.entries().stream().map(dependencies::removeUnenrolledBatteries))
-            .toList()) {
+    var lastEntries = new ArrayList<DispatchEntry>();
+    FleetCease.createCease(state, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
+        .ifPresent(lastEntries::add);
+    restrictions.listEntriesAfter(state.getPendingRestrictionParts()).stream()
+        .map(dependencies::removeUnenrolledBatteries)
+        .forEach(lastEntries::add);
+    lastEntries.addAll(gapEditor.listDeferredApprovals());
+    for (DispatchEntry entry : lastEntries) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }
     rebalancedShard.ifPresent(shard -> repeatRebalance(state, shard, rebuilder, idleMillis));
@@ -330,11 +332,12 @@ public final class ClusterRestorer {
         intersectsEveryMajority(journal), snapshotIndex, tail.getDiscardedReadingCount());
   }
 
-  private LostRestrictions readLostRestrictions(DispatchReplica state, long signedSealNumber)
-      throws IOException {
+  private LostRestrictions readLostRestrictions(
+      DispatchReplica state, List<Entry> partsInGaps, long signedSealNumber) throws IOException {
     var restrictions =
         LostRestrictions.findRestrictions(
             journals.getFirst(),
+            partsInGaps,
             sources.getStores(),
             settings.getSettlers(),
             state.getEpoch(),
@@ -342,7 +345,7 @@ public final class ClusterRestorer {
             signedSealNumber);
     if (!acceptsGaps && !restrictions.missingPaths().isEmpty()) {
       throw new IOException(
-          "no intact copy exists of the exclusion or revocation in "
+          "no intact copy exists of the exclusion, restriction or revocation in "
               + restrictions.missingPaths().getFirst()
               + ". Supply one, or pass --accept-gaps and repeat it after the restore; with --dry-run, that lists every such object");
     }

@@ -12,9 +12,12 @@ import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
@@ -41,6 +44,8 @@ final class DispatchGapEditor {
   private final List<RestoreReport.DiscardedEntry> discardedEntries = new ArrayList<>();
   private final Set<String> discardedInstructionIds = new LinkedHashSet<>();
   private final Map<Integer, Long> lastCeaseIndexByRegion = new HashMap<>();
+  private final DeferredMeterCorrections meterCorrections = new DeferredMeterCorrections();
+  private final List<Entry> partsInGaps = new ArrayList<>();
 
   private int[] regionSizesBeforeGap = {};
   private boolean isImportIncomplete;
@@ -61,6 +66,7 @@ final class DispatchGapEditor {
       if (replacedIndexes.isEmpty()) {
         regionSizesBeforeGap = dependencies.state().listRegionSizes();
       }
+      recordPendingParts(entry);
       return replaceEntry(entry, /* mayEndInstructions= */ true);
     }
     Optional<DispatchEntry> decoded =
@@ -84,6 +90,12 @@ final class DispatchGapEditor {
           yield entry;
         }
         case SealDelay _ -> JournalRebuilder.annulEntry(entry);
+        case MeterCorrection correction
+            when meterCorrections.deferCorrection(
+                correction, dependencies.state().getMeterCorrections()) ->
+            JournalRebuilder.annulEntry(entry);
+        case MeterCorrectionDecision decision when meterCorrections.deferDecision(decision) ->
+            JournalRebuilder.annulEntry(entry);
         default -> entry;
       };
     }
@@ -104,6 +116,27 @@ final class DispatchGapEditor {
     return payload.findInstruction().isPresent()
         ? replaceInstruction(entry, payload)
         : replaceEntry(entry, instructionId.isPresent() && !refersToLostEntry);
+  }
+
+  /** The parts of a large change of restrictions follow its {@link RestrictionParts} in order. */
+  private void recordPendingParts(Entry lostEntry) {
+    RestrictionParts parts = dependencies.state().getPendingRestrictionParts();
+    long index = lostEntry.header().index();
+    if (!journal.isLostEntry(index + 1) && !journal.hasRestrictionsAfter(index, parts.payloads())) {
+      partsInGaps.add(
+          JournalRebuilder.replacePayload(
+              lostEntry, parts.getType(), parts.getHeaderPeriod(), parts.encode()));
+    }
+  }
+
+  /** Returns, in place of the last entry of each gap that held a part, the parts pending there. */
+  List<Entry> getPartsInGaps() {
+    return partsInGaps;
+  }
+
+  /** Returns the proposals and approvals that must follow the recovered journal. */
+  List<DispatchEntry> listDeferredApprovals() {
+    return meterCorrections.listEntries();
   }
 
   /**

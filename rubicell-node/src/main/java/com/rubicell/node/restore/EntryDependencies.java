@@ -1,6 +1,8 @@
 package com.rubicell.node.restore;
 
 import com.rubicell.dispatch.DispatchReplica;
+import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
@@ -12,26 +14,58 @@ import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DeclarationChange;
+import com.rubicell.model.dispatch.DeliveryEntry;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.EpochChange;
+import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
+import com.rubicell.model.dispatch.FleetChangeBatching;
+import com.rubicell.model.dispatch.FleetImportEnd;
+import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.HouseholdChange;
+import com.rubicell.model.dispatch.IdentityRevocation;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.Overtake;
+import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
+import com.rubicell.model.dispatch.Refusal;
+import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.Resplit;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionGuarantee;
+import com.rubicell.model.dispatch.RestrictionParts;
+import com.rubicell.model.dispatch.RevisionRequest;
+import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.ShardRebalance;
+import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.model.dispatch.SparseDeliveryEntry;
+import com.rubicell.model.dispatch.StatementDigest;
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.SystemPriceVersion;
+import com.rubicell.model.dispatch.TrimmedResplit;
+import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.model.dispatch.ZoneShares;
 import com.rubicell.protocol.ClusterSettings;
@@ -66,7 +100,8 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
 
   /**
    * Tests the batteries, regions, shards and rulesets of {@code entry}. Indexes are assigned in
-   * order, so one that follows a lost one is out of range, and never names something else.
+   * order, so one that follows a lost one is out of range, and never names something else. The
+   * switch has no default branch, so that each new type must be classified.
    */
   boolean canApplyEntry(DispatchEntry entry, long timeMillis) {
     return switch (entry) {
@@ -124,7 +159,47 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           hasSpanRule(timeMillis) && hasSplitOffsets(span.instruction().regions());
       case Cancellation cancellation ->
           hasSpanRule(timeMillis) && hasSplitOffsets(cancellation.stops());
-      default -> hasSplitOffsets(entry.findResplit().map(Resplit::split).stream().toList());
+      case Resplit resplit -> hasSplitOffsets(List.of(resplit.split()));
+      case TrimmedResplit trimmed -> canApplyEntry(trimmed.resplit(), timeMillis);
+      // DispatchGapEditor removes the references of these to what is lost.
+      case BatteryExclusion _,
+          ExclusionExpiry _,
+          AvailabilityEntry _,
+          PowerLimitEntry _,
+          DeliveryEntry _,
+          SparseDeliveryEntry _,
+          MeterCorrectionDecision _,
+          MeterCorrection _ ->
+          true;
+      // These refer to nothing, or by an id that replicas and settlers need not know.
+      case Genesis _,
+          EpochChange _,
+          ExclusionById _,
+          FleetImportPart _,
+          Version1FleetImportPart _,
+          FleetImportEnd _,
+          FleetChangeBatching _,
+          Refusal _,
+          RefusedAttempts _,
+          Overtake _,
+          GatewayRegistration _,
+          SystemPrice _,
+          SystemPriceVersion _,
+          MarketImportRecord _,
+          Seal _,
+          SealDelay _,
+          StatementDigest _,
+          ArchiveProgress _,
+          RevisionRequest _,
+          KeyAnnouncement _,
+          Revocation _,
+          IdentityRevocation _,
+          SigningKeyRetirement _,
+          MeterCorrectionProposal _,
+          RestrictionAddition _,
+          RestrictionEnd _,
+          RestrictionParts _ ->
+          true;
     };
   }
 

@@ -12,17 +12,17 @@ import com.rubicell.journal.disk.Disk;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.node.restore.RestoreReport.Gap;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.JournalMerger;
-import com.rubicell.settler.history.UnsealedRestrictions;
+import com.rubicell.settler.history.RestrictionKind;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -42,12 +42,6 @@ import java.util.stream.Stream;
  * is the entries after the last signed seal.
  */
 final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
-  private static final Set<DispatchEntryType> EXCLUSION_TYPES =
-      Set.of(
-          DispatchEntryType.BATTERY_EXCLUSION,
-          DispatchEntryType.EXCLUSION_BY_ID,
-          DispatchEntryType.EXCLUSION_EXPIRY);
-
   private final int journalId;
   private final ArchivedHistory history;
   private final ArchivedSnapshots snapshots;
@@ -59,8 +53,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
 
   private final NavigableMap<Long, Gap> gapByLastIndex = new TreeMap<>();
   private final Set<String> sourceNames = new TreeSet<>();
-  private final Map<Long, Entry> restrictionByIndex = new TreeMap<>();
-  private final List<Entry> exclusionChanges = new ArrayList<>();
+  private final NavigableMap<Long, Entry> restrictionByIndex = new TreeMap<>();
   private Optional<EntryHeader> lastHeader = Optional.empty();
   private long commitIndex;
 
@@ -108,19 +101,24 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   }
 
   private void recordRestriction(Entry entry) {
-    if (UnsealedRestrictions.isRestriction(entry)) {
+    if (journalId == JournalIds.DISPATCH
+        && RestrictionKind.classifyEntry(entry) != RestrictionKind.NONE) {
       restrictionByIndex.put(entry.header().index(), entry);
-    }
-    if (DispatchEntryType.findByNumber(entry.header().type())
-        .filter(EXCLUSION_TYPES::contains)
-        .isPresent()) {
-      exclusionChanges.add(entry);
     }
   }
 
-  /** Returns the tail's exclusions, their end times and its inclusions. */
-  List<Entry> getExclusionChanges() {
-    return exclusionChanges;
+  /** Returns the tail's entries of each {@link RestrictionKind} but {@code NONE}, in order. */
+  List<Entry> listRestrictions() {
+    return List.copyOf(restrictionByIndex.values());
+  }
+
+  /** Returns whether each of {@code payloads} is that of a restriction after {@code index}. */
+  boolean hasRestrictionsAfter(long index, List<byte[]> payloads) {
+    return payloads.stream()
+        .allMatch(
+            payload ->
+                restrictionByIndex.tailMap(index, false).values().stream()
+                    .anyMatch(entry -> Arrays.equals(entry.payload(), payload)));
   }
 
   Set<Long> getRestrictionIndexes() {

@@ -16,7 +16,8 @@ import java.util.List;
  *     kept, but no longer have the entry hash of their receipts.
  * @param instructionIdsAfterGap the instructions after the first gap, which may have held their
  *     ruleset, prices or baseline
- * @param repeatedRestrictionCount the lost exclusions and revocations that were journaled again
+ * @param repeatedRestrictionCount the lost exclusions, restrictions and revocations that were
+ *     journaled again
  * @param missingRestrictions the archive objects of those that have no intact copy
  * @param missingSeals signed seals whose entries are in no archive and on no disk
  * @param discardedEntries the dispatch entries that depend on a lost one

@@ -14,6 +14,10 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.RestrictionEnd;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
@@ -31,11 +35,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Exclusions and revocations that a settler archived, and that no surviving replica holds. */
+/**
+ * Exclusions, restrictions and revocations that a settler archived, and that no surviving replica
+ * holds.
+ */
 class RestoreRestrictionsTest extends RestoreFixture {
   private long lastArchivedSeal;
 
@@ -228,6 +236,92 @@ class RestoreRestrictionsTest extends RestoreFixture {
                 key.signer(), SigningKey.generate(new SecureRandom()).getVerificationKey(), 5)
             .format());
     assertEquals(1, restoreEntries(SigningKeyRetirement.class, false).size());
+  }
+
+  @Test
+  void repeatsAdditionsAndEndsOfRestrictions() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    var addition = createOptOuts(2);
+    var end = new RestrictionEnd("test", List.of("away-0"));
+    appendEntry(dispatchLog, 1, addition);
+    appendEntry(dispatchLog, 1, end);
+    archiveRestrictions();
+
+    assertEquals(2, createRestorer(false).restoreCluster().repeatedRestrictionCount());
+
+    assertEquals(List.of(addition, end), readRestrictionChanges());
+  }
+
+  @Test
+  void repeatsEveryPartOfALargeAdditionOnce() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    List<DispatchEntry> parts = appendParts(RestrictionParts.divideAddition(createOptOuts(1200)));
+    dispatchLog.removeLast();
+    archiveRestrictions();
+
+    createRestorer(false).restoreCluster();
+
+    assertEquals(parts, readRestrictionChanges());
+  }
+
+  @ParameterizedTest(name = "isLaterChangeLarge={0}")
+  @ValueSource(booleans = {false, true})
+  void repeatsALostPartBeforeLaterChanges(boolean isLaterChangeLarge) throws IOException {
+    List<String> ids =
+        createOptOuts(1200).restrictions().stream().map(Restriction::restrictionId).toList();
+    List<DispatchEntry> ends =
+        appendParts(RestrictionParts.divideEnd(new RestrictionEnd("test", ids)));
+    int lostIndex = dispatchLog.size() - 1;
+    List<DispatchEntry> additions = List.of(createOptOuts(1));
+    if (isLaterChangeLarge) {
+      additions = appendParts(RestrictionParts.divideAddition(createOptOuts(1200)));
+    } else {
+      appendEntry(dispatchLog, 1, additions.getFirst());
+    }
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+    damagePayload("dispatch-0", dispatchLog, lostIndex);
+
+    assertEquals(1, createRestorer(true).restoreCluster().repeatedRestrictionCount());
+
+    List<DispatchEntry> changes = readRestrictionChanges();
+    assertEquals(
+        Stream.concat(ends.stream().skip(1), additions.stream()).toList(),
+        changes.subList(changes.indexOf(ends.get(1)), changes.size()));
+  }
+
+  private RestrictionAddition createOptOuts(int count) {
+    return new RestrictionAddition(
+        "test",
+        IntStream.range(0, count)
+            .mapToObj(
+                index ->
+                    new Restriction(
+                        "away-" + index,
+                        "",
+                        List.of("battery-0"),
+                        Optional.empty(),
+                        timeMillis + 3_600_000,
+                        Optional.of(0),
+                        Optional.of(0),
+                        Optional.empty()))
+            .toList());
+  }
+
+  /** Appends {@code entry} and then its parts, and returns those. */
+  private List<DispatchEntry> appendParts(DispatchEntry entry) {
+    var parts = (RestrictionParts) entry;
+    List<DispatchEntry> payloads =
+        IntStream.range(0, parts.payloads().size()).mapToObj(parts::decodePart).toList();
+    appendEntry(dispatchLog, 1, parts);
+    payloads.forEach(payload -> appendEntry(dispatchLog, 1, payload));
+    return payloads;
+  }
+
+  private List<DispatchEntry> readRestrictionChanges() {
+    return readLog("dispatch-4").stream()
+        .flatMap(entry -> DispatchEntry.decode(entry).stream())
+        .filter(entry -> entry instanceof RestrictionAddition || entry instanceof RestrictionEnd)
+        .toList();
   }
 
   private List<Revocation> appendRevocations(int count) {

@@ -2,9 +2,7 @@ package com.rubicell.settler.history;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.DispatchEntryType;
-import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settler.archive.Archive;
@@ -19,9 +17,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Copies each exclusion and revocation to the archive as soon as it commits, without waiting for
- * its seal. A restore that has lost every disk then still dispatches no excluded battery, and
- * admits no revoked certificate.
+ * Copies each exclusion, restriction and revocation to the archive as soon as it commits, without
+ * waiting for its seal. A restore that has lost every disk then still keeps every zone limit and
+ * opt-out, dispatches no excluded battery, and admits no revoked certificate.
  *
  * <p>Each copy is named by its epoch, the preceding seal and its position after that seal. So all
  * settlers write the same objects, and a restore finds them without listing a bucket.
@@ -48,18 +46,8 @@ public final class UnsealedRestrictions {
     temporaryFile = storeDirectory.resolve("restriction.tmp");
   }
 
-  /** Returns whether a dispatch entry is an exclusion, the end time of one, or a revocation. */
-  public static boolean isRestriction(Entry entry) {
-    return DispatchEntryType.findByNumber(entry.header().type())
-        .filter(
-            type ->
-                switch (type) {
-                  case BATTERY_EXCLUSION ->
-                      RecordCodec.of(BatteryExclusion.class).decode(entry.payload()).excluded();
-                  case EXCLUSION_BY_ID, EXCLUSION_EXPIRY -> true;
-                  default -> type.hasPayloadType(RevocationEntry.class);
-                })
-        .isPresent();
+  static boolean isRestriction(Entry entry) {
+    return RestrictionKind.classifyEntry(entry) == RestrictionKind.ARCHIVED;
   }
 
   /** Returns a listener for the entries of all journals after the cuts of seal {@code lastSeal}. */
@@ -91,7 +79,9 @@ public final class UnsealedRestrictions {
   public void uploadRestrictions(long lastArchivedSeal) throws IOException {
     while (!waitingByIndex.isEmpty()) {
       Map.Entry<Long, Restriction> waiting = waitingByIndex.firstEntry();
-      writeRestriction(waiting.getValue());
+      if (waiting.getValue().item().sealNumber() >= lastArchivedSeal) {
+        writeRestriction(waiting.getValue());
+      }
       waitingByIndex.remove(waiting.getKey());
     }
     uploadedByIndex.values().removeIf(uploaded -> uploaded.item().sealNumber() < lastArchivedSeal);

@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.FleetChangeBatching;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.ReserveChange;
@@ -67,7 +68,8 @@ public final class Fleet {
       @Since(3) List<ExclusionById> pendingExclusions,
       @Since(3) boolean isBatching,
       @Since(6) ZoneTable.Snapshot zones,
-      @Since(6) List<String> householdPages) {
+      @Since(6) List<String> householdPages,
+      @Since(7) List<OwnUseTable.Snapshot> ownUseByRegion) {
     public static final Snapshot EMPTY =
         new Snapshot(
             List.of(),
@@ -80,6 +82,7 @@ public final class Fleet {
             List.of(),
             false,
             ZoneTable.Snapshot.EMPTY,
+            List.of(),
             List.of());
   }
 
@@ -108,6 +111,9 @@ public final class Fleet {
     plannedChanges.addAll(snapshot.plannedChanges());
     snapshot.pendingExclusions().forEach(this::applyExclusion);
     applyPowerLimits(snapshot.powerLimits());
+    for (int i = 0; i < snapshot.ownUseByRegion().size(); i++) {
+      getRegion(i).getOwnUse().restoreSnapshot(snapshot.ownUseByRegion().get(i));
+    }
   }
 
   public Snapshot captureSnapshot() {
@@ -126,7 +132,12 @@ public final class Fleet {
         List.copyOf(pendingExclusionById.values()),
         isBatching,
         zones.captureSnapshot(),
-        households.captureSnapshot());
+        households.captureSnapshot(),
+        regions.stream().map(region -> region.getOwnUse().captureSnapshot()).toList());
+  }
+
+  public void applyOwnUse(OwnUseEntry entry) {
+    entry.regions().forEach(changes -> getRegion(changes.regionIndex()).applyOwnUse(changes));
   }
 
   public void applyPowerLimits(List<RegionAvailability> changes) {
@@ -165,6 +176,7 @@ public final class Fleet {
   public long computeSnapshotBytes() {
     return batteries.computeSnapshotBytes()
         + (long) Integer.BYTES * reserveWattHours.length
+        + Integer.BYTES * regions.stream().mapToLong(Region::getOffsetCount).sum()
         + zones.computeSnapshotBytes()
         + households.computeSnapshotBytes();
   }
@@ -395,9 +407,11 @@ public final class Fleet {
           && (!skipsReplacedMoves || regionIndex == battery.plannedRegionIndex())) {
         Region source = getRegion(battery.regionIndex());
         int offset = getRegion(regionIndex).getOffsetCount();
+        int ownUseValue = source.getOwnUse().getValue(battery.regionOffset());
         source.vacateOffset(battery.regionOffset());
         putBattery(index, battery.withPosition(regionIndex, offset, entryIndex));
         getRegion(regionIndex).copyAvailability(offset, source, battery.regionOffset());
+        getRegion(regionIndex).getOwnUse().setValue(offset, ownUseValue);
         departedIndexes.add(index);
       }
     }

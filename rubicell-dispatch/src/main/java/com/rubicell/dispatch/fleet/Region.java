@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.fleet;
 
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -22,6 +24,7 @@ public final class Region {
   private int plannedTransferCount;
 
   private final BatteryClasses classes = new BatteryClasses();
+  private final OwnUseTable ownUse = new OwnUseTable();
 
   /** The offsets whose state is neither offline nor slow link. */
   private final BitSet reachableOffsets = new BitSet();
@@ -146,6 +149,7 @@ public final class Region {
     vacatedOffsets.set(offset);
     excludedOffsets.clear(offset);
     classes.removeFromService(offset);
+    ownUse.setValue(offset, OwnUseTable.UNKNOWN);
     changeCount++;
   }
 
@@ -153,6 +157,22 @@ public final class Region {
   void copyAvailability(int offset, Region source, int sourceOffset) {
     setStateAndLimits(offset, source.states[sourceOffset], source.limits[sourceOffset]);
     changeCount++;
+  }
+
+  /** Returns the batteries' own use without copying. Only the fleet may modify it. */
+  public OwnUseTable getOwnUse() {
+    return ownUse;
+  }
+
+  /** Skips a battery that has left since the leader created the entry. */
+  void applyOwnUse(OwnUseEntry.Region changes) {
+    int[] offsets = IntColumn.decode(changes.offsets());
+    int[] watts = IntColumn.decode(changes.watts());
+    for (int row = 0; row < offsets.length; row++) {
+      if (!vacatedOffsets.get(offsets[row])) {
+        ownUse.setValue(offsets[row], watts[row]);
+      }
+    }
   }
 
   public void applyAvailability(RegionAvailability changes) {

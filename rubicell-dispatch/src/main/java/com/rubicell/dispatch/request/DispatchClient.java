@@ -362,6 +362,7 @@ public final class DispatchClient {
           MEASURED_BASELINE,
           OFFLINE_BATTERIES,
           POWER_LIMITS,
+          OWN_USE,
           SPARSE_DELIVERY,
           TRIMMED_RESPLIT,
           FLEET_IMPORT_PART_WITH_RESERVES,

@@ -15,6 +15,7 @@ import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -151,6 +152,7 @@ public final class ResplitPlanner {
           BookingRiskEntry _,
           DeclarationChange _,
           MeasuredBaseline _,
+          OwnUseEntry _,
           ZoneShares _ -> {}
       default -> agenda.requestAllVisits();
     }

@@ -79,7 +79,8 @@ public sealed interface DispatchEntry
         HouseholdChange,
         BookingRiskEntry,
         DeclarationChange,
-        ShardRebalance {
+        ShardRebalance,
+        OwnUseEntry {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

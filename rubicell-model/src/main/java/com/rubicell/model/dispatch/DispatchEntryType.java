@@ -1,6 +1,7 @@
 package com.rubicell.model.dispatch;
 
 import com.rubicell.protocol.RecordCodec;
+import com.rubicell.protocol.Since;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -79,7 +80,9 @@ public enum DispatchEntryType {
   DECLARATION_CHANGE(103, DeclarationChange.class),
   SHARD_REBALANCE(93, ShardRebalance.class),
   CARRIED_PRICES(53, CarriedPrices.class),
-  SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class);
+  SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class),
+  @Since(7)
+  OWN_USE(104, OwnUseEntry.class, 7);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

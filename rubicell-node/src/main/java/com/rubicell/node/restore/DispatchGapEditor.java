@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.MeterCorrectionDecision;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -80,7 +81,11 @@ final class DispatchGapEditor {
     if (!refersToLostEntry && dependencies.canApplyEntry(payload, header.timeMillis())) {
       needsCease |= payload.findInstruction().isPresent();
       return switch (payload) {
-        case BatteryExclusion _, ExclusionExpiry _, AvailabilityEntry _, PowerLimitEntry _ ->
+        case BatteryExclusion _,
+            ExclusionExpiry _,
+            AvailabilityEntry _,
+            PowerLimitEntry _,
+            OwnUseEntry _ ->
             JournalRebuilder.replacePayload(
                 entry, header.type(), header.period(), payload.encode());
         // The first leader then repeats the import's lost steps, and skips the others.
@@ -147,6 +152,14 @@ final class DispatchGapEditor {
     return switch (payload) {
       case AvailabilityEntry(var regions) -> new AvailabilityEntry(selectCertainOffsets(regions));
       case PowerLimitEntry(var regions) -> new PowerLimitEntry(selectCertainOffsets(regions));
+      case OwnUseEntry(var regions) ->
+          new OwnUseEntry(
+              regions.stream()
+                  .filter(region -> region.regionIndex() < regionSizesBeforeGap.length)
+                  .map(
+                      region ->
+                          region.selectOffsetsBefore(regionSizesBeforeGap[region.regionIndex()]))
+                  .toList());
       default -> payload;
     };
   }

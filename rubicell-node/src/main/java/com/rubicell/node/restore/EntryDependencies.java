@@ -38,6 +38,7 @@ import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.Overtake;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
@@ -166,6 +167,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           ExclusionExpiry _,
           AvailabilityEntry _,
           PowerLimitEntry _,
+          OwnUseEntry _,
           DeliveryEntry _,
           SparseDeliveryEntry _,
           MeterCorrectionDecision _,

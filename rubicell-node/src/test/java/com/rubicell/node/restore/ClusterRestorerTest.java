@@ -19,6 +19,7 @@ import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -272,7 +273,9 @@ class ClusterRestorerTest extends RestoreFixture {
     var changes = List.of(new RegionAvailability(0, new int[] {0, 1}, new byte[] {40, 41}));
     appendEntry(dispatchLog, 1, new AvailabilityEntry(changes));
     appendEntry(dispatchLog, 1, new PowerLimitEntry(changes));
-    writeReplica("dispatch-0", dispatchLog, 7);
+    var ownUse = OwnUseEntry.Region.encodeRows(0, new int[] {0, 1}, new int[] {400, 410}, 2);
+    appendEntry(dispatchLog, 1, new OwnUseEntry(List.of(ownUse)));
+    writeReplica("dispatch-0", dispatchLog, 8);
     damagePayload("dispatch-0", dispatchLog, 4);
 
     createRestorer(true).restoreCluster();
@@ -281,6 +284,9 @@ class ClusterRestorerTest extends RestoreFixture {
     List<Entry> restoredLog = readLog("dispatch-1");
     assertArrayEquals(new AvailabilityEntry(expected).encode(), restoredLog.get(5).payload());
     assertArrayEquals(new PowerLimitEntry(expected).encode(), restoredLog.get(6).payload());
+    var expectedOwnUse = OwnUseEntry.Region.encodeRows(0, new int[] {0}, new int[] {400}, 1);
+    assertArrayEquals(
+        new OwnUseEntry(List.of(expectedOwnUse)).encode(), restoredLog.get(7).payload());
   }
 
   @Test

@@ -73,6 +73,7 @@ public enum RestrictionKind {
           MEASURED_BASELINE,
           OFFLINE_BATTERIES,
           POWER_LIMITS,
+          OWN_USE,
           SPARSE_DELIVERY,
           TRIMMED_RESPLIT,
           FLEET_IMPORT_PART_WITH_RESERVES,

@@ -1,0 +1,122 @@
+package com.rubicell.dispatch.fleet;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+
+/**
+ * The own use of one region's batteries, by region offset: the output that was last measured while
+ * a battery followed no setpoint. Export is positive. See journal/own-use.md.
+ */
+public final class OwnUseTable {
+
+  /** The value of a battery that was never measured, and of a vacated offset. */
+  public static final int UNKNOWN = Integer.MIN_VALUE;
+
+  /** It may end after the last known value. */
+  private final IntArrayList values;
+
+  private long totalWatts;
+  private long transferredWatts;
+  private int knownCount;
+
+  /** Counts changes on this replica. It is not replicated state. */
+  private long version;
+
+  record Snapshot(int[] values, long transferredWatts) {}
+
+  public OwnUseTable() {
+    values = new IntArrayList();
+  }
+
+  private OwnUseTable(OwnUseTable source) {
+    values = source.values.clone();
+    totalWatts = source.totalWatts;
+    transferredWatts = source.transferredWatts;
+    knownCount = source.knownCount;
+    version = source.version;
+  }
+
+  public OwnUseTable copy() {
+    return new OwnUseTable(this);
+  }
+
+  public boolean isKnown(int offset) {
+    return getValue(offset) != UNKNOWN;
+  }
+
+  /** Returns 0 if the value is unknown. */
+  public int getWatts(int offset) {
+    return isKnown(offset) ? getValue(offset) : 0;
+  }
+
+  /** Returns the power, or {@link #UNKNOWN}. */
+  public int getValue(int offset) {
+    return offset < values.size() ? values.getInt(offset) : UNKNOWN;
+  }
+
+  /** Returns the sum of the known values. */
+  public long sumWatts() {
+    return totalWatts;
+  }
+
+  /** Returns the sum at {@code offsets}, in which an unknown value counts as the mean. */
+  public long estimateWatts(BitSet offsets) {
+    int meanWatts = computeMeanWatts();
+    long watts = 0;
+    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
+      int value = getValue(offset);
+      watts += value == UNKNOWN ? meanWatts : value;
+    }
+    return watts;
+  }
+
+  /**
+   * Returns a running total of the values that have joined the table, by a first measurement or a
+   * move, less those that have left it. A new value for a known battery does not change it.
+   */
+  public long getTransferredWatts() {
+    return transferredWatts;
+  }
+
+  public int countKnown() {
+    return knownCount;
+  }
+
+  /** Returns the mean of the known values, or 0 if there is none. */
+  public int computeMeanWatts() {
+    return knownCount == 0 ? 0 : (int) (totalWatts / knownCount);
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** {@code value} is a power, or {@link #UNKNOWN}. */
+  public void setValue(int offset, int value) {
+    if (value == getValue(offset)) {
+      return;
+    }
+    while (values.size() <= offset) {
+      values.add(UNKNOWN);
+    }
+    int countChange = (value == UNKNOWN ? 0 : 1) - (isKnown(offset) ? 1 : 0);
+    long changeWatts = (value == UNKNOWN ? 0L : value) - getWatts(offset);
+    values.set(offset, value);
+    knownCount += countChange;
+    totalWatts += changeWatts;
+    transferredWatts += countChange == 0 ? 0 : changeWatts;
+    version++;
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(values.toIntArray(), transferredWatts);
+  }
+
+  /** The table must be empty. */
+  void restoreSnapshot(Snapshot snapshot) {
+    for (int offset = 0; offset < snapshot.values().length; offset++) {
+      setValue(offset, snapshot.values()[offset]);
+    }
+    transferredWatts = snapshot.transferredWatts();
+  }
+}

@@ -313,6 +313,10 @@ final class CommandProcessor {
       return;
     }
     ImportPlan plan = market.planImport(proposal, timeMillis);
+    if (plan.findSizeExcess().isPresent()) {
+      reject(item, plan.findSizeExcess().get());
+      return;
+    }
     if (item.command() instanceof ImportMarketValues command) {
       plan.identifyImport(command.importId());
     }

@@ -28,6 +28,7 @@ public final class ImportPlan {
   private final long currentPeriod;
   private final List<DispatchEntry> entries = new ArrayList<>();
   private final List<MarketImport.Value> values = new ArrayList<>();
+  private Optional<String> sizeExcess = Optional.empty();
 
   ImportPlan(MarketLedger ledger, DispatchEntry proposal, long currentPeriod) {
     this.ledger = ledger;
@@ -122,6 +123,11 @@ public final class ImportPlan {
             value.previousPairs());
   }
 
+  /** Describes why the entries must not be appended, if they would exceed a limit. */
+  public Optional<String> findSizeExcess() {
+    return sizeExcess;
+  }
+
   public List<DispatchEntry> getEntries() {
     return entries;
   }
@@ -199,9 +205,12 @@ public final class ImportPlan {
                 accepted.addAll(merged);
               }
             });
-    return accepted.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Baseline(proposal.caller(), period, accepted));
+    if (accepted.isEmpty()) {
+      return Optional.empty();
+    }
+    var entry = new Baseline(proposal.caller(), period, accepted);
+    sizeExcess = BaselineLimits.findExcess(ledger, entry);
+    return Optional.of(entry);
   }
 
   private void planSystemPrice(SystemPrice proposal, Optional<SystemPriceVersion> version) {

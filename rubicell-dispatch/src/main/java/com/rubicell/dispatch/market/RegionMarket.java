@@ -33,6 +33,9 @@ final class RegionMarket {
 
   private Optional<Measurement> lastMeasurement;
 
+  /** The segments of all {@link #baselines}. */
+  private int segmentCount;
+
   /** {@code pairs} is empty in a snapshot from before ladders. */
   record PeriodPrices(long period, RegionPrices prices, @Since(6) List<Pair> pairs) {
     RegionLadder toLadder() {
@@ -64,7 +67,7 @@ final class RegionMarket {
   RegionMarket(Snapshot snapshot) {
     snapshot.importedPrices().forEach(item -> importedPrices.put(item.period(), item.toLadder()));
     snapshot.journaledPrices().forEach(item -> journaledPrices.put(item.period(), item.toLadder()));
-    snapshot.baselines().forEach(item -> baselines.put(item.period(), item.segments()));
+    snapshot.baselines().forEach(item -> setBaseline(item.period(), item.segments()));
     coveredPeriods.addAll(snapshot.coveredPeriods());
     snapshot.measurements().forEach(item -> measurements.put(item.period(), item.measurement()));
     lastMeasurement = snapshot.lastMeasurement();
@@ -100,7 +103,12 @@ final class RegionMarket {
   }
 
   void setBaseline(long period, List<Baseline.Segment> segments) {
+    segmentCount += segments.size() - getBaseline(period).size();
     baselines.put(period, segments);
+  }
+
+  int getSegmentCount() {
+    return segmentCount;
   }
 
   /** Adds a range, and joins it with those that it overlaps. */
@@ -146,6 +154,7 @@ final class RegionMarket {
         .headMap(Objects.requireNonNullElse(importedPrices.floorKey(period), period))
         .clear();
     journaledPrices.headMap(period).clear();
+    segmentCount -= baselines.headMap(period).values().stream().mapToInt(List::size).sum();
     baselines.headMap(period).clear();
     measurements.headMap(period).clear();
     fixedRanges.headMap(period).values().removeIf(lastPeriod -> lastPeriod < period);

@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One region, with the batteries in-0 to in-3 in the zone z, and out-0 to out-3 in none. */
 final class RestrictionTest {
@@ -148,6 +150,36 @@ final class RestrictionTest {
     fixture.runForMillis(1_000);
     assertFalse(isHeld(inverter));
     assertEquals(34_000, fixture.sumPowerWatts(""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsABatteryUntilShortlyBeforeItsOptOut(boolean isOptOutFirst) {
+    TestInverter inverter = connectHome("in-0", 12_500);
+    long startMillis = getTimeMillis() + 100_000;
+    Restriction optOut = createOptOut("away", 100_000, HOUR_MILLIS, "in-0");
+    if (isOptOutFirst) {
+      requireAdded(optOut);
+    }
+    fixture.requireAccepted(fixture.createRequest("hold", 0, "north"));
+    requireAdded(optOut);
+    fixture.runForMillis(1_000);
+    while (getTimeMillis() < startMillis - 10_000) {
+      assertTrue(isHeld(inverter), (startMillis - getTimeMillis()) + " ms before the opt-out");
+      fixture.runForMillis(500);
+    }
+    fixture.runForMillis(startMillis - getTimeMillis());
+    assertFalse(isHeld(inverter));
+  }
+
+  @Test
+  void holdsABatteryThatAZoneLimitLeavesWithoutCapacity() {
+    TestInverter full = connectHome("in-0", 15_900);
+    requireAdded(createLimit("no-export", 0, HOUR_MILLIS, 0));
+    fixture.requireAccepted(fixture.createRequest("hold", 0, "north"));
+    fixture.runForMillis(2_000);
+    assertTrue(isHeld(full));
+    assertEquals(0, full.outputWatts);
   }
 
   @Test
@@ -348,6 +380,14 @@ final class RestrictionTest {
     inverter.chargeWattHours = chargeWattHours;
     fixture.connectInverter(batteryId, inverter);
     fixture.runForMillis(4_000);
+    return inverter;
+  }
+
+  /** Connects the battery of a home that uses 800 W, and waits until that use is measured. */
+  private TestInverter connectHome(String batteryId, int chargeWattHours) {
+    TestInverter inverter = connectInverter(batteryId, chargeWattHours);
+    inverter.homeWatts = 800;
+    fixture.runForMillis(20_000);
     return inverter;
   }
 

@@ -266,6 +266,10 @@ final class BatteryClasses {
     return rows;
   }
 
+  long[][] getMembersByLinkClass() {
+    return membersByLinkClass;
+  }
+
   int getClassCount() {
     return keyByClass.size();
   }

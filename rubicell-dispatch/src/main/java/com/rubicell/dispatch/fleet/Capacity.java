@@ -43,13 +43,13 @@ public record Capacity(
     return offsets;
   }
 
-  /** Returns the offsets that have capacity here or in {@code other}. */
-  public BitSet findUsableOffsets(Capacity other) {
+  /** Returns the offsets of the available batteries, including those with 0 W in this direction. */
+  BitSet findMemberOffsets() {
     long[] words = new long[Math.ceilDiv(offsetCount, Long.SIZE)];
     for (int word = 0; word < words.length; word++) {
       long bits = 0;
       for (int i = Math.min(offsetCount, (word + 1) * Long.SIZE) - 1; i >= word * Long.SIZE; i--) {
-        bits = (bits << 1) | (-(getWatts(i) | other.getWatts(i)) >>> 31);
+        bits = (bits << 1) | (-classByOffset[i] >>> 31);
       }
       words[word] = bits;
     }

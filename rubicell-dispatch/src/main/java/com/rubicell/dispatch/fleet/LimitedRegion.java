@@ -35,6 +35,29 @@ public record LimitedRegion(Region region, BatteryLimits limits) {
                 .count();
   }
 
+  /**
+   * Returns the batteries that a re-split of {@code instructionIndex} can hold at 0 W, which obeys
+   * every restriction except an opt-out.
+   */
+  public BitSet findHoldableOffsets(long instructionIndex) {
+    BitSet offsets =
+        region
+            .computeResplitCapacity(
+                Direction.EXPORT,
+                /* durationMillis= */ 1,
+                instructionIndex,
+                /* countsPresentLevel= */ true)
+            .findMemberOffsets();
+    offsets.andNot(limits.releasedOffsets());
+    region.removeFailedOffsets(offsets);
+    return offsets;
+  }
+
+  /** See {@link Capacity#membersByLinkClass}. */
+  public long[][] getMembersByLinkClass() {
+    return region.getClasses().getMembersByLinkClass();
+  }
+
   /** Returns the available batteries that must not discharge any further. */
   public BitSet findOffsetsAtReserve() {
     BatteryClasses classes = region.getClasses();

@@ -181,7 +181,9 @@ public final class RestrictionEnforcer {
     }
     if (!progress.isVerified && log.getAppliedIndex() >= progress.barrierIndex) {
       verifySetpoints(regionIndex, progress, assignment, timeMillis);
-    } else if (assignment != null && reserves.lacksHold(assignment, timeMillis)) {
+    } else if (assignment != null
+        && (reserves.lacksHold(assignment, timeMillis)
+            || SetpointLimits.releasesEarly(state, assignment, timeMillis))) {
       appendResplit(assignment, timeMillis);
     }
     if (progress.isVerified && restrictions == progress.restrictions) {

@@ -2,7 +2,6 @@ package com.rubicell.dispatch.restriction;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.BatteryLimits;
-import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
@@ -10,7 +9,6 @@ import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
-import java.util.Arrays;
 
 /**
  * Setpoints obey every restriction that overlaps their profile, for their whole duration. So none
@@ -32,24 +30,11 @@ public final class SetpointLimits {
             .getSetpointLimits(regionIndex, new Span(timeMillis, Math.max(timeMillis, endMillis))));
   }
 
-  /**
-   * Ends the profile of a re-split before the next restriction starts, unless the batteries that
-   * remain then have ample power for it.
-   */
+  /** Ends the profile of a re-split before the next restriction, which then cannot act early. */
   public static Level shortenLevel(DispatchState state, Level level, long timeMillis) {
     Profile profile = level.profile();
     long endMillis = findEndMillis(state, level.regionIndex(), timeMillis, profile.getEndMillis());
     if (endMillis == profile.getEndMillis()) {
-      return level;
-    }
-    LimitedRegion region =
-        limitRegion(state, level.regionIndex(), timeMillis, profile.getEndMillis());
-    if (Arrays.stream(Direction.values())
-        .allMatch(
-            direction ->
-                profile.computePeakWatts(direction) == 0
-                    || 2 * profile.computePeakWatts(direction)
-                        <= region.computeCapacity(direction, MIN_DURATION_MILLIS).totalWatts())) {
       return level;
     }
     ProfilePoints points = profile.extractPoints(new Span(profile.startMillis(), endMillis));
@@ -76,6 +61,24 @@ public final class SetpointLimits {
                     .findNextStart(timeMillis + MIN_DURATION_MILLIS + marginMillis)
                     .orElse(Span.INFINITE_MILLIS)
                 - marginMillis);
+  }
+
+  /**
+   * Returns whether the setpoints release a battery because of an opt-out that a re-split would end
+   * before. Those of an instruction's own entry cannot be shortened.
+   */
+  static boolean releasesEarly(DispatchState state, Assignment assignment, long timeMillis) {
+    int regionIndex = assignment.split().regionIndex();
+    long assignedEndMillis = assignment.profile().getEndMillis();
+    long endMillis = findEndMillis(state, regionIndex, timeMillis, assignedEndMillis);
+    return endMillis < assignedEndMillis
+        && !limitRegion(state, regionIndex, timeMillis, endMillis)
+            .limits()
+            .releasedOffsets()
+            .equals(
+                limitRegion(state, regionIndex, timeMillis, assignedEndMillis)
+                    .limits()
+                    .releasedOffsets());
   }
 
   /** Returns whether a setpoint that has not ended exceeds its limit, or defies an opt-out. */

@@ -45,11 +45,8 @@ final class HeldBatteries {
       long startIndex) {
     this.correction = correction;
     this.reservedOffsets = reservedOffsets;
-    Capacity exports = computeCapacity(region, Direction.EXPORT, startIndex);
-    Capacity imports = computeCapacity(region, Direction.IMPORT, startIndex);
-    membersByLinkClass = exports.membersByLinkClass();
-    eligibleOffsets = exports.findUsableOffsets(imports);
-    region.region().removeFailedOffsets(eligibleOffsets);
+    membersByLinkClass = region.getMembersByLinkClass();
+    eligibleOffsets = region.findHoldableOffsets(startIndex);
     eligibleOffsets.or(reservedOffsets);
     this.previousOffsets = (BitSet) previousOffsets.clone();
     this.previousOffsets.and(eligibleOffsets);
@@ -151,11 +148,5 @@ final class HeldBatteries {
     BitSet offsets = BitSet.valueOf(words);
     offsets.or(reservedOffsets);
     return offsets;
-  }
-
-  private static Capacity computeCapacity(
-      LimitedRegion region, Direction direction, long startIndex) {
-    return region.computeResplitCapacity(
-        direction, Splitter.MIN_HORIZON_MILLIS, startIndex, /* countsPresentLevel= */ true);
   }
 }

@@ -38,6 +38,7 @@ import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,6 +79,9 @@ public final class DispatchFixture implements BatterySink {
   int confirmationDelayMillis = 1;
   boolean dropsSetpoints;
   boolean dropsRenewals;
+
+  /** The answer of each battery that refuses all setpoints. */
+  final Map<BatteryState, ConfirmationResult> refusalByState = new HashMap<>();
 
   /**
    * Whether renewals follow each connection's phase in a 3 s cycle of PUBACKs, as on a real
@@ -431,8 +435,11 @@ public final class DispatchFixture implements BatterySink {
     }
     var setpoint = new MutableSetpoint();
     setpoint.copyFrom(view);
+    BatteryState state = batteries.get(session.getHandle()).state();
     ConfirmationResult result =
-        batteries.get(session.getHandle()).state().applySetpoint(setpoint, getUptimeMillis());
+        refusalByState.containsKey(state)
+            ? refusalByState.get(state)
+            : state.applySetpoint(setpoint, getUptimeMillis());
     getGateway(session)
         .environment()
         .schedule(

@@ -30,6 +30,8 @@ public final class BatteryLink {
   private static final int SLOW_DURATION_MILLIS =
       SLOW_SAMPLE_COUNT * SessionTiming.STATUS_INTERVAL_MILLIS;
 
+  private static final int MAX_REFUSED_MILLIS = ResponseMonitor.MAX_DEAD_TIME_SECONDS * 1000;
+
   /**
    * The longest window of each link class above the marginal one, in thousandths of the delivery
    * window: a geometric series from 20 to 245 ms by default.
@@ -56,6 +58,11 @@ public final class BatteryLink {
   private int slowSampleCount;
   private long slowSinceMillis;
   private boolean isSlow;
+
+  /** The time spent on setpoints that the battery has not applied, since the last that it has. */
+  private int refusedMillis;
+
+  private long lastRefusalMillis;
 
   long getBootId() {
     return bootId;
@@ -166,6 +173,29 @@ public final class BatteryLink {
               && nowMillis - slowSinceMillis >= SLOW_DURATION_MILLIS;
     }
     nextProbeMillis = isSlow ? nowMillis : nowMillis - MAX_PROBE_DELAY_MILLIS;
+  }
+
+  void recordAppliedSetpoint() {
+    refusedMillis = 0;
+  }
+
+  /**
+   * Records a setpoint that was refused or not answered. The wait for the status that caused it
+   * counts too, but no longer time without a setpoint, such as an outage.
+   */
+  void recordRefusedSetpoint(long sentMillis, long gatewayLagMillis, long nowMillis) {
+    if (gatewayLagMillis < BACKLOG_LAG_MILLIS) {
+      long startMillis =
+          Math.max(lastRefusalMillis, sentMillis - SessionTiming.STATUS_INTERVAL_MILLIS);
+      refusedMillis = (int) Math.min(MAX_REFUSED_MILLIS, refusedMillis + nowMillis - startMillis);
+      lastRefusalMillis = nowMillis;
+    }
+  }
+
+  /** Returns whether the battery has applied no setpoint for as long as an inverter may take. */
+  boolean hasRefusedForLong(long nowMillis) {
+    return refusedMillis == MAX_REFUSED_MILLIS
+        && nowMillis - lastRefusalMillis < FailureDetector.REPORT_SECONDS * 1000;
   }
 
   /**

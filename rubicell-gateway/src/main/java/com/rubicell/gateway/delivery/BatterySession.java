@@ -196,14 +196,13 @@ public final class BatterySession {
     readingMillis = statusMillis;
     readingSecond = (int) second;
     meteredWatts = joules;
-    if (hasKnownCommand()) {
-      monitor.recordReading(
-          second,
-          joules,
-          state.isCommanded()
-              ? state.sent.computeCommand(second * 1000 + 500)
-              : ResponseMonitor.RELEASED,
-          nowMillis);
+    // A reading that has waited in its socket may be from between a lease and the next setpoint.
+    boolean precedesSetpoint =
+        instructionIndex == 0
+            && state.isCommanded()
+            && (second + 1) * 1000 + ANSWER_TIMEOUT_MILLIS < state.sent.getSentMillis();
+    if (hasKnownCommand() && !precedesSetpoint) {
+      monitor.recordReading(second, joules, state.computeCommand(second * 1000 + 500), nowMillis);
     }
     region.totals.endMonitorChange(this);
     state.recordReading(second, joules, instructionIndex, statusMillis);
@@ -235,6 +234,7 @@ public final class BatterySession {
 
   byte getPowerLimits() {
     return excessiveReadingCount >= ResponseMonitor.MAX_DEAD_TIME_SECONDS
+            || link.hasRefusedForLong(statusMillis)
         ? PowerLimits.FAILED_IN_BOTH_DIRECTIONS
         : PowerLimits.combineLimits(declaredLimits, monitor.getFailedLimits());
   }

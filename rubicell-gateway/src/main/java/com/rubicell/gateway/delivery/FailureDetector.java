@@ -15,7 +15,7 @@ abstract class FailureDetector extends MeterFilter {
   private static final int MIN_FAILED_JOULES = MAX_STEP_JOULES * 10 / 9;
 
   /** A failure is reported for this long after its last evidence, which covers a failover. */
-  private static final int REPORT_SECONDS = 5;
+  static final int REPORT_SECONDS = 5;
 
   /** Whether the battery has failed, and has not followed a setpoint since. */
   boolean ignoresCommands;

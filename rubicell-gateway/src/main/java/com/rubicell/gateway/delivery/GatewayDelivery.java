@@ -268,7 +268,7 @@ public final class GatewayDelivery implements EnrolmentView {
     if (!session.hasRecentReading(nowMillis) && !session.isAwaitingFirstReading(nowMillis)) {
       examiner.examineIfDue(session, nowMillis);
     }
-    sender.handleStatus(session, nowMillis);
+    sender.handleStatus(session, uptimeMillis, nowMillis);
   }
 
   /** Records a live reading, for the region's metered power and the detection of non-delivery. */

@@ -67,7 +67,10 @@ final class InFlightSetpoints {
     SetpointTimes times = batch.times;
     long deadlineMillis =
         Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link, nowMillis));
-    long previousEndMillis = clock.toGatewayMillis(session.state.sent.getEndMillis());
+    long previousEndMillis =
+        Math.min(
+            clock.toGatewayMillis(session.state.sent.getEndMillis()),
+            nowMillis + session.state.leaseEndUptimeMillis - link.toUptimeMillis(nowMillis));
     session.region.totals.beginMonitorChange(session);
     if (session.state.getAppliedIndex() != 0 && previousEndMillis < nowMillis) {
       session.monitor.recordCommand(ResponseMonitor.RELEASED, previousEndMillis);
@@ -156,7 +159,12 @@ final class InFlightSetpoints {
         sentMillis,
         nowMillis);
     limiter.recordAnswer(isExpired, queueDelay.getDelayMillis(nowMillis), nowMillis);
-    appliedCount += result == ConfirmationResult.APPLIED ? 1 : 0;
+    if (result == ConfirmationResult.APPLIED) {
+      appliedCount++;
+      session.link.recordAppliedSetpoint();
+    } else {
+      session.link.recordRefusedSetpoint(sentMillis, clock.getInputLagMillis(), nowMillis);
+    }
     expiredCount += isExpired ? 1 : 0;
     if (session.region.isSuperseded(batch)) {
       barrierReporter.scheduleCheck();

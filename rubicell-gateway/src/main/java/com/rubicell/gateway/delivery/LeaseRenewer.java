@@ -39,7 +39,10 @@ final class LeaseRenewer {
     boolean sharesWrite =
         nowMillis - session.state.leaseMillis >= holdTimeoutMillis / 6
             && sink.isWriteImminent(session);
-    if ((sharesWrite || isRenewalDue(session, nowMillis)) && clock.canSend(nowMillis)) {
+    // Renewing an ended lease would hide its end from the statuses that still wait to be read.
+    if ((sharesWrite || isRenewalDue(session, nowMillis))
+        && clock.canSend(nowMillis)
+        && session.link.toUptimeMillis(nowMillis) < session.state.leaseEndUptimeMillis) {
       sink.sendRenewal(
           session,
           createRenewal(session, session.state.getAppliedIndex(), extendLease(session)),
@@ -163,7 +166,8 @@ final class LeaseRenewer {
       long retirementMillis = clock.toGatewayMillis(enrolment.retirementSecond() * 1000);
       endMillis = Math.min(endMillis, retirementMillis + RETIREMENT_MARGIN_MILLIS);
     }
-    return session.link.toUptimeMillis(endMillis);
+    session.state.leaseEndUptimeMillis = session.link.toUptimeMillis(endMillis);
+    return session.state.leaseEndUptimeMillis;
   }
 
   /**

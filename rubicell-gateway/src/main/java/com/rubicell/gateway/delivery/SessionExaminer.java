@@ -84,6 +84,9 @@ final class SessionExaminer {
     if (isProbeUnanswered) {
       session.probeSentMillis = SessionTiming.NO_TIME;
     }
+    if (isSetpointUnanswered) {
+      session.link.recordRefusedSetpoint(limitMillis, clock.getInputLagMillis(), nowMillis);
+    }
     if (isProbeUnanswered || isSetpointUnanswered) {
       session.link.recordAnswer(
           BatteryLink.Answer.EXPIRED, nowMillis - limitMillis, 0, 0, nowMillis, windowMillis);

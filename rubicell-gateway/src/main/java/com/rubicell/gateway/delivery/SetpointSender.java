@@ -48,7 +48,7 @@ final class SetpointSender {
   }
 
   /** Sends what a battery that has just reported is missing: a probe, its setpoint or a renewal. */
-  void handleStatus(BatterySession session, long nowMillis) {
+  void handleStatus(BatterySession session, long uptimeMillis, long nowMillis) {
     SetpointState state = session.state;
     long journalTimeMillis = clock.getJournalTimeMillis(nowMillis);
     limiter.recordStatus(nowMillis);
@@ -57,6 +57,10 @@ final class SetpointSender {
     if (state.hasContinuationBefore(nowMillis - clock.getInputLagMillis() - answerMillis)
         && !session.hasRecentReading(nowMillis)) {
       state.recordContinuationsHonoured();
+    }
+    if (uptimeMillis >= state.leaseEndUptimeMillis
+        && journalTimeMillis < state.sent.getEndMillis()) {
+      state.recordLeaseEnd();
     }
     if (leases.sendProbeIfDue(session, nowMillis)) {
       scheduler.scheduleSlice();
@@ -122,7 +126,7 @@ final class SetpointSender {
         || !session.state.recordRefusal(setpointIndex)) {
       return;
     }
-    if (!session.link.isRefusingSetpoints()) {
+    if (result != ConfirmationResult.STALE && !session.link.isRefusingSetpoints()) {
       queueIfUnserved(session, nowMillis);
     }
   }
@@ -169,7 +173,7 @@ final class SetpointSender {
     }
     Command command = selectCommand(session, batch, clock.getJournalTimeMillis(nowMillis));
     return switch (session.state.getPhase()) {
-      case UNKNOWN, IDLE -> sendSetpoint(session, batch, nowMillis);
+      case UNKNOWN, IDLE, REFUSED -> sendSetpoint(session, batch, nowMillis);
       // The outstanding answer will probably make another setpoint unnecessary.
       case SENT -> command == Command.SETPOINT && sendSetpoint(session, batch, nowMillis);
       case FOLLOWING, CONTINUED ->

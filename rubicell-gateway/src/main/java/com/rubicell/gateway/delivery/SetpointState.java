@@ -21,6 +21,8 @@ final class SetpointState {
     IDLE,
     /** It has not confirmed the last setpoint, and an answer is outstanding. */
     SENT,
+    /** It has refused the last setpoint, which it should follow. */
+    REFUSED,
     /** It has confirmed the last setpoint. */
     FOLLOWING,
     /** It follows the last setpoint if it has honoured a continuation, which has no answer. */
@@ -32,6 +34,9 @@ final class SetpointState {
   /** The grant time on which the battery's lease is based. */
   long leaseMillis;
 
+  /** The battery's uptime at which the last lease that it was sent ends. */
+  long leaseEndUptimeMillis;
+
   private final GatewayRegion region;
   private final int row;
   private final int offset;
@@ -41,6 +46,9 @@ final class SetpointState {
   private int firstAttempt = Attempts.NONE;
 
   private int attemptCount;
+
+  /** Whether the battery has refused the last setpoint, whose lease would not have ended yet. */
+  private boolean isRefused;
 
   /**
    * The last entry for which the battery got all that it needs, or 0 if it must be served again.
@@ -72,7 +80,20 @@ final class SetpointState {
     if (attemptCount > 0) {
       return Phase.SENT;
     }
+    if (isRefused && sent.getSetpointIndex() == region.getLatestIndex()) {
+      return Phase.REFUSED;
+    }
     return isIdle() ? Phase.IDLE : Phase.UNKNOWN;
+  }
+
+  /**
+   * Returns the power that the battery should have at a journal time, or {@link
+   * ResponseMonitor#RELEASED}.
+   */
+  int computeCommand(long timeMillis) {
+    return isCommanded() || getPhase() == Phase.REFUSED
+        ? sent.computeCommand(timeMillis)
+        : ResponseMonitor.RELEASED;
   }
 
   boolean isIdle() {
@@ -201,6 +222,7 @@ final class SetpointState {
         region.attempts.addAttempt(
             firstAttempt, servedIndex, applyByUptimeMillis, nowMillis, deadlineMillis);
     attemptCount++;
+    isRefused = false;
     batch.recordSent(deadlineMillis, region.table.getLinkClass(row));
   }
 
@@ -220,8 +242,17 @@ final class SetpointState {
         appliedIndex = 0;
         setIdle(true);
       }
-    } else if (result == ConfirmationResult.EXPIRED && setpointIndex == sent.getSetpointIndex()) {
+    } else if (setpointIndex == sent.getSetpointIndex()) {
       servedIndex = 0;
+      isRefused = true;
+    }
+  }
+
+  /** Records that the battery's uptime has passed the last lease before its setpoint's end. */
+  void recordLeaseEnd() {
+    isRefused = false;
+    if (appliedIndex != 0) {
+      recordRefusal(appliedIndex);
     }
   }
 
@@ -307,6 +338,7 @@ final class SetpointState {
     recordDetachment();
     servedIndex = 0;
     appliedIndex = 0;
+    isRefused = false;
   }
 
   /** Makes the next revocation include the setpoints in flight. */

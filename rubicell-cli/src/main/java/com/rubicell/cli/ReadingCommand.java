@@ -49,6 +49,8 @@ public final class ReadingCommand {
     byte[] content = CsvReader.readBytes(file);
     MeterCorrectionProposal proposal =
         MeterCorrectionCsv.parseProposal("", correctionId, reason, file.toString(), content);
+    CsvReader.findTruncationWarning(content)
+        .ifPresent(warning -> System.err.println("warning: " + warning));
     try (ApiClient client = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
       if (isDryRun) {
         output.print(CorrectionPreview.computeChanges(client, proposal), JsonOption::printFields);

@@ -1,5 +1,6 @@
 package com.rubicell.model.csv;
 
+import java.util.List;
 import com.rubicell.model.dispatch.Fields;
 import java.math.BigDecimal;
 import java.text.Normalizer;
@@ -19,10 +20,8 @@ public final class CsvRow {
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final int MAX_EXAMINED_FIELD_COUNT = 10_000;
 
-  /** Every table has at least this many required columns of numbers. */
-  private static final int MIN_NUMBER_COUNT = 2;
-
-  private static final Pattern NUMBER = Pattern.compile("\\s*+[-+−]?\\d[-+\\d.,eE ]*+\\s*+");
+  static final Pattern NUMBER = Pattern.compile("\\s*+[-+−]?\\d[-+\\d.,eE ]*+\\s*+");
+  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d:\\d\\d");
 
   private final CsvTable table;
   private final CSVRecord record;
@@ -217,13 +216,23 @@ public final class CsvRow {
     }
   }
 
-  private static boolean resemblesData(String[] fields, int requiredColumnCount) {
-    return Arrays.stream(fields).filter(field -> !field.isBlank()).count() >= requiredColumnCount
-        && Arrays.stream(fields)
-                .map(field -> Normalizer.normalize(field, Normalizer.Form.NFKC))
-                .filter(NUMBER.asMatchPredicate())
-                .count()
-            >= MIN_NUMBER_COUNT;
+  /**
+   * A row of data has a number, and a second number or a time. In a table of one column, it is an
+   * id.
+   */
+  private boolean resemblesData(String[] fields, int requiredColumnCount) {
+    List<String> values =
+        Arrays.stream(fields)
+            .filter(field -> !field.isBlank())
+            .map(field -> Normalizer.normalize(field, Normalizer.Form.NFKC))
+            .toList();
+    if (table.getColumnCount() == 1) {
+      return values.stream().allMatch(Fields::isIdentifier);
+    }
+    long numberCount = values.stream().filter(NUMBER.asMatchPredicate()).count();
+    return values.size() >= requiredColumnCount
+        && (numberCount > 1
+            || (numberCount == 1 && values.stream().anyMatch(TIME_OF_DAY.asPredicate())));
   }
 
   private Predicate<Pattern> createColumnSearch(String column) {

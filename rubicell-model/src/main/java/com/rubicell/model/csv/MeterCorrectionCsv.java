@@ -1,5 +1,6 @@
 package com.rubicell.model.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
@@ -14,7 +15,9 @@ import java.util.TreeMap;
 
 /** The file format of meter corrections. */
 public final class MeterCorrectionCsv {
-  private static final List<String> REQUIRED_COLUMNS = List.of("battery_id", "start_at", "end_at");
+  private static final List<String> COLUMNS =
+      List.of("battery_id", "start_at", "end_at", "scale", "energy_j");
+  private static final List<String> REQUIRED_COLUMNS = COLUMNS.subList(0, 3);
   private static final int SCALE_DECIMAL_COUNT = 6;
 
   private MeterCorrectionCsv() {}
@@ -49,7 +52,22 @@ public final class MeterCorrectionCsv {
               endByStart.put(row.startSecond(), row.endSecond());
               return row;
             });
+    requireKnownNumbers(sourceName, content);
     return new MeterCorrectionProposal(caller, correctionId, reason, rows);
+  }
+
+  /** An unknown column of numbers may be a part of the correction, such as an offset. */
+  private static void requireKnownNumbers(String sourceName, byte[] content) {
+    CsvTable table = CsvTable.findTable(sourceName, new String(content, UTF_8), REQUIRED_COLUMNS);
+    for (String column : table.listColumnsExcept(COLUMNS)) {
+      if (table.hasMatchingValue(column, CsvRow.NUMBER)) {
+        throw new CsvException(
+            sourceName
+                + ": the column '"
+                + Fields.abbreviateText(column)
+                + "' has numbers, but only scale and energy_j change a reading; remove it");
+      }
+    }
   }
 
   /** Returns a row's {@code scale}, unless it replaces the values. */

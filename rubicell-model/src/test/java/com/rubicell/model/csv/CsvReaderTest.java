@@ -49,6 +49,44 @@ final class CsvReaderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,z,T,T,4000,\nH\nb,z,T,T,4000,\n",
+        "a,z,,T,0,\nH\n",
+        "H\na,z,T,T,4000,\"cable\nb,z,T,T,4000,\"joint\"\n"
+      })
+  void refusesToSkipARowWithTimesAndOneNumber(String layout) {
+    String text =
+        layout
+            .replace("T,T", "2027-01-31 17:00,T")
+            .replace("T", "2027-01-31 18:00")
+            .replace("H", "restriction_id,zone_id,start_at,end_at,max_export_w,note");
+    assertError(() -> RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of()), "line");
+  }
+
+  @Test
+  void skipsATitleWithTimes() {
+    String text =
+        """
+        Outages,2027-01-31 00:00,2027-02-01 00:00
+        restriction_id,zone_id,start_at,end_at,max_export_w
+        a,z,,2027-01-31 18:00,4000
+        """;
+    assertEquals(1, RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of()).size());
+  }
+
+  @Test
+  void refusesAnIdAboveTheHeaderOfOneColumn() {
+    assertError(
+        () -> RestrictionCsv.parseIds("r.csv", "a\nrestriction_id\nz\n".getBytes(UTF_8)),
+        "line 1",
+        "above the header");
+    assertEquals(
+        List.of("z"),
+        RestrictionCsv.parseIds("r.csv", "To end\nrestriction_id\nz\n".getBytes(UTF_8)));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"19\" rack", "rack 19\"", "\"Flat 8\""})
   void refusesRowsBetweenStrayQuotes(String secondNote) {
     assertError(() -> parseNotes("\"The Lodge", secondNote), "line 2", "unbalanced quotes");

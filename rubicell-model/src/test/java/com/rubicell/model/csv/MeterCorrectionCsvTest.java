@@ -52,6 +52,23 @@ class MeterCorrectionCsvTest {
     assertTrue(message.contains("line 3") && message.contains(expectedText), message);
   }
 
+  @Test
+  void refusesARowAboveTheHeader() {
+    String row = "b1,2027-01-01 00:00,2027-01-01 01:00,2,\n";
+    assertThrows(CsvException.class, () -> parseFile("a", row + HEADER + row.replace("b1", "c")));
+  }
+
+  @Test
+  void refusesAnUnknownColumnOfNumbers() {
+    String text = "battery_id,start_at,end_at,scale,%s\nb1,2027-01-01 00:00,2027-01-01 01:00,2,%s\n";
+
+    assertEquals(1, parseFile("a", text.formatted("note", "sensor 2")).rows().size());
+    String message =
+        assertThrows(CsvException.class, () -> parseFile("a", text.formatted("offset_j", "-40")))
+            .getMessage();
+    assertTrue(message.contains("offset_j"), message);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {" ", "two\nlines"})
   void needsAReasonOfOneLine(String reason) {

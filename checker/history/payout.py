@@ -1,27 +1,34 @@
-"""Compares `rubicell payout` with the rule pro-rata/1 (docs/spec/payout.md)."""
+"""Compares `rubicell payout` with the rule pro-rata/2 (docs/spec/payout.md)."""
 
 import csv
 from collections import Counter
 from fractions import Fraction
 
 from .journal import Journal
-from .records import AGGREGATOR_PERCENT, History, Json
+from .records import AGGREGATOR_PERCENT, METER_STEP_J, PERIOD_S, History, Json
 from .reference_settlement import round_half_away
 from .report import Report
 
 SHARES_PER_PENNY = 10**9
 
 
-def compute_weights(region: Json, rows: list[dict[str, str]]) -> list[int]:
+def compute_attributed_joules(journal: Journal, period: int, row: dict[str, str]) -> int:
+    ratings = map(journal.registry[row["battery_id"]].get_rating, range(period * PERIOD_S, (period + 1) * PERIOD_S))
+    held_s = int(row["readings_attributed"])
+    import_j, export_j = (held_s * (110 * int(max(watts)) // 100) + METER_STEP_J for watts in zip(*ratings))
+    attributed_j = int(row["metered_j"]) - int(row["uninstructed_j"]) - int(row["invalid_reference_j"])
+    return max(-import_j, min(export_j, attributed_j))
+
+
+def compute_weights(region: Json, rows: list[dict[str, str]], energies_j: list[int]) -> list[int]:
     if result := region.get("gb_balancing"):
         instructed_j = int(result["offer_j"]) + int(result["bid_j"])
     else:
         instructed_j = sum(int(line["instructed_j"]) for line in region["pay_as_instructed"]["lines"])
     direction, delivered_j = (instructed_j > 0) - (instructed_j < 0), int(region["assessment"]["delivered_j"])
-    forgone_j = delivered_j - direction * int(region["energy"]["attributed_j"]) if delivered_j > 0 else 0
+    forgone_j = delivered_j - direction * sum(energies_j) if delivered_j > 0 else 0
     held_s, weights = max(1, sum(int(row["readings_attributed"]) for row in rows)), []
-    for row in rows:
-        attributed_j = int(row["metered_j"]) - int(row["uninstructed_j"]) - int(row["invalid_reference_j"])
+    for row, attributed_j in zip(rows, energies_j):
         share_j = int(Fraction(forgone_j * int(row["readings_attributed"]), held_s))
         weights.append(max(0, direction * attributed_j + share_j))
     return weights if any(weights) else [int(row["readings_counted"]) for row in rows]
@@ -34,7 +41,7 @@ def compute_shares(journal: Journal) -> Counter[str]:
         for region in statement.document["regions"]:
             pool = int(region["net_pence"]) * (100 - AGGREGATOR_PERCENT) * SHARES_PER_PENNY // 100
             rows = [row for row in statement.battery_rows if row["region_id"] == region["region_id"]]
-            weights = compute_weights(region, rows)
+            weights = compute_weights(region, rows, [compute_attributed_joules(journal, period, row) for row in rows])
             shares[""] += 0 if any(weights) else pool
             for row, weight in zip(rows, weights):
                 household_id = journal.registry[row["battery_id"]].get_household_id(period)

@@ -19,12 +19,13 @@ from bundle import MAX_FILE_BYTES, Bundle
 from encoding import JsonObject, compute_hash, encode_json, format_decimals, get_member, parse_json_object
 from errors import VerificationError, prefix_errors, require, require_equal
 from profiles import divide_rounded
+from registry import METER_STEP_J, Battery
 from replay import Replay
 from statement import escape_csv_id
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 from verify import ALL_PERIODS, find_bundles, load_file, parse_bundle_name
 
-RULE = "pro-rata/1"
+RULES = ("pro-rata/1", "pro-rata/2")
 SHARES_PER_PENNY = 10**9
 WHOLE_BP = 10_000
 UNASSIGNED_ID = ""
@@ -50,32 +51,38 @@ def _divide_towards_zero(numerator: int, denominator: int) -> int:
     return _get_sign(numerator) * (abs(numerator) // denominator)
 
 
-def compute_weights(region: JsonObject, rows: list[BatteryRow]) -> list[int]:
-    attributed_j = int(region["energy"]["attributed_j"])
-    direction, forgone_j = _get_sign(attributed_j), 0
+def compute_attributed_joules(row: BatteryRow, battery: Battery, rule: str) -> int:
+    attributed_j = int(row["metered_j"]) - int(row["uninstructed_j"]) - int(row["invalid_reference_j"])
+    if rule == "pro-rata/1" or "readings_attributed" not in row:
+        return attributed_j
+    ratings = [battery.rating, *dict(battery.rating_changes).values()]
+    import_j, export_j = (
+        int(row["readings_attributed"]) * (110 * int(max(watts)) // 100) + METER_STEP_J for watts in zip(*ratings)
+    )
+    return max(-import_j, min(export_j, attributed_j))
+
+
+def compute_weights(region: JsonObject, rows: list[BatteryRow], energies_j: list[int]) -> list[int]:
+    direction, forgone_j = _get_sign(int(region["energy"]["attributed_j"])), 0
     if "assessment" in region:
         if result := region.get("gb_balancing"):
             direction = _get_sign(int(result["offer_j"]) + int(result["bid_j"]))
         else:
             direction = _get_sign(sum(int(line["instructed_j"]) for line in region["pay_as_instructed"]["lines"]))
         delivered_j = int(region["assessment"]["delivered_j"])
-        forgone_j = delivered_j - direction * attributed_j if delivered_j > 0 else 0
+        forgone_j = delivered_j - direction * sum(energies_j) if delivered_j > 0 else 0
     held_counts = [int(row.get("readings_attributed", 0)) for row in rows]
     total_held_count = max(1, sum(held_counts))
     weights = [
-        max(
-            0,
-            direction * (int(row["metered_j"]) - int(row["uninstructed_j"]) - int(row["invalid_reference_j"]))
-            + _divide_towards_zero(forgone_j * held_count, total_held_count),
-        )
-        for row, held_count in zip(rows, held_counts)
+        max(0, direction * energy_j + _divide_towards_zero(forgone_j * held_count, total_held_count))
+        for energy_j, held_count in zip(energies_j, held_counts)
     ]
     return weights if any(weights) else [int(row["readings_counted"]) for row in rows]
 
 
-def divide_revision(replay: Replay, aggregator_share_bp: int) -> DividedRevision:
+def divide_revision(replay: Replay, rule: str, aggregator_share_bp: int) -> DividedRevision:
     document = replay.revision.document
-    households = {battery.battery_id: battery.household_id for battery in replay.inputs.registry.batteries}
+    battery_by_id = {battery.battery_id: battery for battery in replay.inputs.registry.batteries}
     rows_by_region: defaultdict[str, list[BatteryRow]] = defaultdict(list)
     for row in csv.DictReader(replay.revision.batteries_csv.decode().splitlines()):
         rows_by_region[row["region_id"].removeprefix("'")].append(row)
@@ -83,11 +90,12 @@ def divide_revision(replay: Replay, aggregator_share_bp: int) -> DividedRevision
     for region in document["regions"]:
         pool = int(region["net_pence"]) * (WHOLE_BP - aggregator_share_bp) * (SHARES_PER_PENNY // WHOLE_BP)
         rows = rows_by_region[region["region_id"]]
-        weights = compute_weights(region, rows)
+        batteries = [battery_by_id[row["battery_id"].removeprefix("'")] for row in rows]
+        energies_j = [compute_attributed_joules(row, battery, rule) for row, battery in zip(rows, batteries)]
+        weights = compute_weights(region, rows, energies_j)
         if total_weight := sum(weights):
-            for row, weight in zip(rows, weights):
-                household_id = households[row["battery_id"].removeprefix("'")]
-                shares[household_id] += _divide_towards_zero(pool * weight, total_weight)
+            for battery, weight in zip(batteries, weights):
+                shares[battery.household_id] += _divide_towards_zero(pool * weight, total_weight)
         else:
             shares[UNASSIGNED_ID] += pool
     return DividedRevision(
@@ -111,6 +119,7 @@ def read_previous_totals(directory: Path, terms: JsonObject, audit: Audit) -> Co
     with prefix_errors(directory / "payout.json"):
         for name, value in (*terms.items(), ("payout_csv_sha256", compute_hash(content).hex())):
             require_equal(name, summary.get(name), value)
+        require(summary.get("rule") in RULES, f"rule must be one of {', '.join(RULES)}")
         for item in get_member(summary, "revisions", list):
             period, revision = get_member(item, "period", str), get_member(item, "revision", int)
             digests = audit.list_digests(int(period))
@@ -155,14 +164,15 @@ def create_files(arguments: argparse.Namespace) -> dict[str, bytes]:
     latest: dict[int, DividedRevision] = {}
     for directory in sorted((item for path in arguments.bundles for item in find_bundles(path)), key=parse_bundle_name):
         with prefix_errors(directory):
-            divided = divide_revision(audit.verify_bundle(Bundle(directory)), arguments.aggregator_share_bp)
+            replay = audit.verify_bundle(Bundle(directory))
+            divided = divide_revision(replay, arguments.rule, arguments.aggregator_share_bp)
         latest[divided.period] = max(divided, latest.get(divided.period, divided), key=lambda item: item.revision)
     report = audit.create_report(has_every_period=True, has_every_receipt=False, invoiced_periods=ALL_PERIODS)
     require(not report["failures"], "; ".join(report["failures"]))
     require_equal("periods without a bundle", report["periods_without_bundle"], [])
-    terms = {"rule": RULE, "cluster_id": trust.cluster_id, "aggregator_share_bp": arguments.aggregator_share_bp}
+    terms = {"cluster_id": trust.cluster_id, "aggregator_share_bp": arguments.aggregator_share_bp}
     previous = read_previous_totals(arguments.previous, terms, audit) if arguments.previous else Counter[str]()
-    return encode_payout(terms, [latest[period] for period in sorted(latest)], previous)
+    return encode_payout({"rule": arguments.rule, **terms}, [latest[period] for period in sorted(latest)], previous)
 
 
 def parse_basis_points(text: str) -> int:
@@ -178,6 +188,7 @@ def main(argument_texts: list[str]) -> int:
     parser.add_argument(
         "--aggregator-percent", metavar="PERCENT", dest="aggregator_share_bp", type=parse_basis_points, required=True
     )
+    parser.add_argument("--rule", choices=RULES, default=RULES[-1], help="default: %(default)s")
     parser.add_argument("--previous", metavar="DIR", type=Path, help="the --output of the span's last run")
     parser.add_argument("--output", metavar="DIR", type=Path, required=True, help="a new directory")
     arguments = parser.parse_intermixed_args(argument_texts)

@@ -4,6 +4,7 @@ import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.MeasuredBaseline;
@@ -93,6 +94,19 @@ class PayoutTest {
     assertEquals(
         HEADER + "'-a,%s,0,%1$s\n".formatted(firstPence) + "b,%s,0,%1$s\n".formatted(secondPence),
         readOutput("first/payout.csv"));
+  }
+
+  /** Battery 0 has 5 kW, so its 10 readings count for at most 55 kJ and one step of 36 kJ. */
+  @Test
+  void limitsAFaultyMetersWeightToItsRating() throws IOException {
+    settlePeriod(0, PRICE, 40_000, 5000, 0, 0);
+
+    runPayout("first", "--rule", "pro-rata/1", "--account", "-a").assertResult(0, "");
+    runPayout("second", "--previous", directory.resolve("first"), "--account", "-a")
+        .assertResult(0, "Due now: 0.00 GBP");
+
+    assertTrue(readOutput("first/account.csv").contains("joules,322750,322750,"));
+    assertTrue(readOutput("second/account.csv").contains("joules,91000,141000,"));
   }
 
   @Test

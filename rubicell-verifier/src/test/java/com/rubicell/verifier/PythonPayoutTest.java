@@ -44,7 +44,7 @@ class PythonPayoutTest {
     List<Path> earlierBundles =
         bundles.stream().filter(bundle -> readSealNumber(bundle) <= earlierSeal).toList();
 
-    compareRuns(earlierBundles, "first", "--aggregator-percent", percent);
+    compareRuns(earlierBundles, "first", "--aggregator-percent", percent, "--rule", "pro-rata/1");
     Path previous = directory.resolve("first-java");
     compareRuns(bundles, "second", "--aggregator-percent", percent, "--previous", previous);
   }

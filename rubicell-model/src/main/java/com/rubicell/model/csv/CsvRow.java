@@ -1,6 +1,5 @@
 package com.rubicell.model.csv;
 
-import java.util.List;
 import com.rubicell.model.dispatch.Fields;
 import java.math.BigDecimal;
 import java.text.Normalizer;
@@ -8,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;

@@ -1,6 +1,7 @@
 package com.rubicell.model.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;

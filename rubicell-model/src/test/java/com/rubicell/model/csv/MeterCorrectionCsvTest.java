@@ -60,7 +60,8 @@ class MeterCorrectionCsvTest {
 
   @Test
   void refusesAnUnknownColumnOfNumbers() {
-    String text = "battery_id,start_at,end_at,scale,%s\nb1,2027-01-01 00:00,2027-01-01 01:00,2,%s\n";
+    String text =
+        "battery_id,start_at,end_at,scale,%s\nb1,2027-01-01 00:00,2027-01-01 01:00,2,%s\n";
 
     assertEquals(1, parseFile("a", text.formatted("note", "sensor 2")).rows().size());
     String message =

@@ -5,6 +5,7 @@ import com.rubicell.settlement.Money;
 import com.rubicell.verifier.bundle.VerificationException;
 import com.rubicell.verifier.payout.Payout;
 import com.rubicell.verifier.payout.PayoutDirectory;
+import com.rubicell.verifier.payout.PayoutRule;
 import com.rubicell.verifier.payout.SignedRevision;
 import com.rubicell.verifier.replay.WorkerPool;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -75,6 +76,12 @@ public class DividePayoutCommand implements Callable<Integer> {
       description = "Also write account.csv, with each of this household's shares.")
   private @Nullable String accountHouseholdId;
 
+  @Option(
+      names = "--rule",
+      paramLabel = "RULE",
+      description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private PayoutRule rule = PayoutRule.PRO_RATA_2;
+
   @Override
   public Integer call() {
     try {
@@ -110,6 +117,7 @@ public class DividePayoutCommand implements Callable<Integer> {
     var workers = new WorkerPool(Verification.getDefaultThreadCount());
     Payout payout =
         Payout.divideRevisions(
+            rule,
             SignedRevision.selectLatest(
                 BundleDirectories.listBundles(inputDirectories),
                 TrustInputs.readTrustFile(trustFile),

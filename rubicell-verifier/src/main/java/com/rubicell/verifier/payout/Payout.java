@@ -3,6 +3,7 @@ package com.rubicell.verifier.payout;
 import static com.rubicell.verifier.payout.ShareAccumulator.SHARES_PER_PENNY;
 
 import com.rubicell.attestation.StatementClaim;
+import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.Rounding;
 import com.rubicell.verifier.replay.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -25,13 +26,13 @@ import java.util.stream.IntStream;
  * @param account the lines of the household that was asked for, by time and battery
  */
 public record Payout(
+    PayoutRule rule,
     List<StatementClaim> claims,
     int aggregatorShareBp,
     long netPence,
     SortedMap<String, Long> penceByHousehold,
     long unassignedPence,
     List<AccountLine> account) {
-  public static final String RULE = "pro-rata/1";
   public static final int MAX_SHARE_BP = 10_000;
 
   /** One battery's share of one period. {@code weightUnit} is joules or readings. */
@@ -52,6 +53,7 @@ public record Payout(
    * @throws ArithmeticException if an amount exceeds about 92,000,000 GBP
    */
   public static Payout divideRevisions(
+      PayoutRule rule,
       List<SignedRevision> revisions,
       int aggregatorShareBp,
       Optional<String> tracedHouseholdId,
@@ -59,7 +61,8 @@ public record Payout(
     SignedRevision newest =
         Collections.max(
             revisions, Comparator.comparingLong(revision -> revision.claim().sealNumber()));
-    var index = new HouseholdIndex(newest.readRegistry(), newest.claim().period());
+    Registry registry = newest.readRegistry();
+    var index = new HouseholdIndex(registry, newest.claim().period());
     int tracedHousehold = tracedHouseholdId.map(index::findHousehold).orElse(-1);
     if (tracedHouseholdId.isPresent() && tracedHousehold <= HouseholdIndex.UNASSIGNED) {
       throw new IllegalArgumentException(
@@ -70,7 +73,8 @@ public record Payout(
         workers.mapInParallel(
             IntStream.range(0, Math.min(workers.threadCount(), revisions.size())).boxed().toList(),
             _ -> {
-              var part = new ShareAccumulator(index, aggregatorShareBp, tracedHousehold);
+              var part =
+                  new ShareAccumulator(rule, registry, index, aggregatorShareBp, tracedHousehold);
               for (int position = nextPosition.getAndIncrement();
                   position < revisions.size();
                   position = nextPosition.getAndIncrement()) {
@@ -90,6 +94,7 @@ public record Payout(
       }
     }
     return new Payout(
+        rule,
         revisions.stream().map(SignedRevision::claim).toList(),
         aggregatorShareBp,
         parts.stream().mapToLong(part -> part.netPence).reduce(0, Math::addExact),

@@ -79,7 +79,7 @@ public record PayoutDirectory(Path root) {
     long householdsPence = payout.sumHouseholdPence();
     var summary =
         new Summary(
-            Payout.RULE,
+            payout.rule().toString(),
             payout.claims().getFirst().clusterId(),
             payout.aggregatorShareBp(),
             payout.claims().stream()
@@ -106,10 +106,10 @@ public record PayoutDirectory(Path root) {
     StatementClaim first = payout.claims().getFirst();
     if (previous == null
         || previous.revisions() == null
-        || !Payout.RULE.equals(previous.rule())
+        || PayoutRule.findById(previous.rule()).isEmpty()
         || !first.clusterId().equals(previous.clusterId())) {
       throw new IllegalArgumentException(
-          "it is not a payout of cluster " + first.clusterId() + " by the rule " + Payout.RULE);
+          "it is not a payout of cluster " + first.clusterId() + " by a known rule");
     }
     if (previous.aggregatorShareBp() != payout.aggregatorShareBp()) {
       throw new IllegalArgumentException(

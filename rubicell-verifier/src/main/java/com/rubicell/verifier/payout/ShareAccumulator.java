@@ -1,11 +1,17 @@
 package com.rubicell.verifier.payout;
 
+import com.rubicell.settlement.Registry;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.period.EnergyLimits;
+import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.Statement;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -20,6 +26,8 @@ final class ShareAccumulator {
   final List<Payout.AccountLine> accountLines = new ArrayList<>();
   long netPence;
 
+  private final PayoutRule rule;
+  private final Registry registry;
   private final HouseholdIndex index;
   private final long sharesPerNetPenny;
   private final int tracedHousehold;
@@ -66,7 +74,14 @@ final class ShareAccumulator {
   }
 
   /** {@code tracedHousehold} gets {@link #accountLines}, unless it is negative. */
-  ShareAccumulator(HouseholdIndex index, int aggregatorShareBp, int tracedHousehold) {
+  ShareAccumulator(
+      PayoutRule rule,
+      Registry registry,
+      HouseholdIndex index,
+      int aggregatorShareBp,
+      int tracedHousehold) {
+    this.rule = rule;
+    this.registry = registry;
     this.index = index;
     this.tracedHousehold = tracedHousehold;
     sharesPerNetPenny =
@@ -87,10 +102,17 @@ final class ShareAccumulator {
     rows.parseRows(
         revision.readFile(BatteryTotalsCsv.FILE_NAME, statement.batteriesCsvDigest()),
         regions.stream().map(Statement.Region::regionId).toList());
-    RegionPool[] pools = regions.stream().map(this::createPool).toArray(RegionPool[]::new);
-    for (int row = 0; row < rows.rowCount; row++) {
-      pools[rows.regions[row]].attributedCount += rows.attributedCounts[row];
+    if (rule == PayoutRule.PRO_RATA_2 && regions.getFirst().assessment() != null) {
+      limitRowsToRatings(statement.period());
     }
+    long[] attributedJoules = new long[regions.size()];
+    long[] attributedCounts = new long[regions.size()];
+    for (int row = 0; row < rows.rowCount; row++) {
+      attributedJoules[rows.regions[row]] += rows.attributedJoules[row];
+      attributedCounts[rows.regions[row]] += rows.attributedCounts[row];
+    }
+    var pools = new RegionPool[regions.size()];
+    Arrays.setAll(pools, i -> createPool(regions.get(i), attributedJoules[i], attributedCounts[i]));
     for (int row = 0; row < rows.rowCount; row++) {
       RegionPool pool = pools[rows.regions[row]];
       deliveredJoulesByRow[row] = pool.computeDeliveredJoules(rows, row);
@@ -110,18 +132,34 @@ final class ShareAccumulator {
     }
   }
 
-  private RegionPool createPool(Statement.Region region) {
+  private void limitRowsToRatings(long period) {
+    var interval = new PeriodInterval(period, registry.getGenesis().periodSeconds());
+    PeriodFleet fleet = registry.createFleet(interval);
+    EnergyLimits limits = registry.createEnergyLimits(interval, fleet);
+    for (int row = 0; row < rows.rowCount; row++) {
+      int batteryIndex = fleet.indexesSortedById()[rows.batteries[row]];
+      long count = rows.attributedCounts[row];
+      rows.attributedJoules[row] =
+          Math.clamp(
+              rows.attributedJoules[row],
+              -(count * limits.maxImportJoules()[batteryIndex] + Ruleset.METER_STEP_JOULES),
+              count * limits.maxExportJoules()[batteryIndex] + Ruleset.METER_STEP_JOULES);
+    }
+  }
+
+  private RegionPool createPool(Statement.Region region, long rowJoules, long attributedCount) {
     var pool = new RegionPool();
+    pool.attributedCount = attributedCount;
     pool.shares = Math.multiplyExact(region.netPence(), sharesPerNetPenny);
     pool.readingCount = region.readingsCounted();
-    long attributedJoules = region.energy().attributedJ();
     Statement.Assessment assessment = region.assessment();
     pool.direction =
-        assessment == null ? Long.signum(attributedJoules) : sumDeviations(region).signum();
+        assessment == null
+            ? Long.signum(region.energy().attributedJ())
+            : sumDeviations(region).signum();
     if (assessment != null && assessment.deliveredJ().signum() > 0) {
       pool.displacedJoules =
-          Math.subtractExact(
-              assessment.deliveredJ().longValueExact(), pool.direction * attributedJoules);
+          Math.subtractExact(assessment.deliveredJ().longValueExact(), pool.direction * rowJoules);
     }
     return pool;
   }

@@ -1,5 +1,8 @@
 package com.rubicell.gateway;
 
+import java.util.Optional;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -65,6 +68,22 @@ class SealWaitTest {
     fixture.simulation.runUntil(() -> seals.size() == 3, SEAL_TIMEOUT);
 
     assertEquals(List.of(true, true, false), seals.stream().map(Seal::reviseAll).toList());
+  }
+
+  @Test
+  void meterCorrectionRevisesOldPeriodsAtTheNextSeal() {
+    fixture.simulation.runUntil(() -> !seals.isEmpty(), SEAL_TIMEOUT);
+    seals.clear();
+    long second = fixture.getSecond();
+    var row = new MeterCorrectionProposal.Row("b1", second - 1, second, 0, 0);
+    var proposal = new MeterCorrectionProposal("administrator:test", "c1", "stuck", List.of(row));
+    fixture.appendEntry(proposal);
+    fixture.appendEntry(
+        new MeterCorrectionDecision("operator:test", "c1", Optional.of(proposal.computeDigest())));
+
+    fixture.simulation.runUntil(() -> seals.size() == 2, SEAL_TIMEOUT.multipliedBy(2));
+
+    assertEquals(List.of(true, false), seals.stream().map(Seal::reviseAll).toList());
   }
 
   private void pauseShardUntilTheSealWaits() {

@@ -131,7 +131,9 @@ public final class SealCoordinator implements StateMachine {
     lastAppliedHeader = entry.header();
     periodIndex.addHeader(entry.header());
     carriedState.apply(entry);
-    if (entry.header().type() == DispatchEntryType.REVISION_REQUEST.getNumber()) {
+    // Nobody would know that an approved correction waits for the end of the day.
+    if (entry.header().type() == DispatchEntryType.REVISION_REQUEST.getNumber()
+        || entry.header().type() == DispatchEntryType.METER_CORRECTION.getNumber()) {
       revisionRequestIndex = entry.header().index();
     } else if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
       Seal seal = RecordCodec.of(Seal.class).decode(entry.payload());

@@ -23,7 +23,7 @@ from registry import METER_STEP_J, Battery
 from replay import Replay
 from statement import escape_csv_id
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
-from verify import ALL_PERIODS, find_bundles, load_file, parse_bundle_name
+from verify import NO_PERIODS, find_bundles, load_file, parse_bundle_name
 
 RULES = ("pro-rata/1", "pro-rata/2")
 SHARES_PER_PENNY = 10**9
@@ -167,7 +167,7 @@ def create_files(arguments: argparse.Namespace) -> dict[str, bytes]:
             replay = audit.verify_bundle(Bundle(directory))
             divided = divide_revision(replay, arguments.rule, arguments.aggregator_share_bp)
         latest[divided.period] = max(divided, latest.get(divided.period, divided), key=lambda item: item.revision)
-    report = audit.create_report(has_every_period=True, has_every_receipt=False, invoiced_periods=ALL_PERIODS)
+    report = audit.create_report(has_every_period=True, has_every_receipt=False, invoiced_periods=NO_PERIODS)
     require(not report["failures"], "; ".join(report["failures"]))
     require_equal("periods without a bundle", report["periods_without_bundle"], [])
     terms = {"cluster_id": trust.cluster_id, "aggregator_share_bp": arguments.aggregator_share_bp}

@@ -26,7 +26,7 @@ from receipts import read_signed_receipts
 from trust import MAX_TRUST_FILE_BYTES, parse_trust_file
 
 T = TypeVar("T")
-ALL_PERIODS = range(-(2**63), 2**63)
+NO_PERIODS = range(0)
 METADATA_NAME = re.compile(r"\.(snap|snapshots?|zfs|AppleDouble|Trash.*)|__MACOSX|lost\+found", re.DOTALL)
 
 
@@ -76,6 +76,8 @@ def check_arguments(arguments: argparse.Namespace) -> None:
         raise UsageError(f"--invoice {arguments.invoice} cannot be written")
     if arguments.invoiced_periods and not arguments.checkpoint:
         raise UsageError("--invoiced-periods requires --checkpoint")
+    if arguments.invoice and arguments.checkpoint and not arguments.invoiced_periods:
+        raise UsageError("an invoice with --checkpoint requires --invoiced-periods")
     if arguments.threads < 1:
         raise UsageError(f"--threads must be at least 1, but was {arguments.threads}")
 
@@ -146,7 +148,7 @@ def create_report(arguments: argparse.Namespace, directories: list[Path]) -> Jso
     return audit.create_report(
         has_every_period=not arguments.sample,
         has_every_receipt=has_every_receipt,
-        invoiced_periods=arguments.invoiced_periods or ALL_PERIODS,
+        invoiced_periods=arguments.invoiced_periods or NO_PERIODS,
     )
 
 

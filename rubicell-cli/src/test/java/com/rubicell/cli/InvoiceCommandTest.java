@@ -116,6 +116,7 @@ class InvoiceCommandTest {
         "--api=http://localhost:" + server.getAddress().getPort(),
         "--from=7",
         "--to=7",
+        "--invoiced-periods=7-7",
         "--checkpoint=" + file
       };
       assertEquals(

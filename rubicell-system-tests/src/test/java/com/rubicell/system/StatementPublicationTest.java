@@ -609,13 +609,14 @@ class StatementPublicationTest {
         fixture.exportBundles(
             Stream.concat(span.stream(), Stream.of("--skip-intermediate")).toArray());
     Path invoiceFile = directory.resolve("invoice.csv");
+    String periodsOption = "--invoiced-periods=0-" + lastPeriod;
     fixture
-        .verifyBundles(bundles, "--checkpoint", checkpoint, "--invoice", invoiceFile)
+        .verifyBundles(bundles, "--checkpoint", checkpoint, periodsOption, "--invoice", invoiceFile)
         .requireSuccess();
 
     String csv =
         TestCluster.runCommand(
-                cluster, Stream.concat(Stream.of("invoice", "--csv"), span.stream()).toArray())
+                cluster, Stream.concat(Stream.of("invoice", "--csv", periodsOption), span.stream()).toArray())
             .requireSuccess();
 
     assertEquals(Files.readString(invoiceFile), csv);

@@ -1,5 +1,6 @@
 package com.rubicell.verifier;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -341,6 +342,7 @@ class SpanAuditTest {
               trustFile,
               "--invoice",
               invoice,
+              "--invoiced-periods=" + PERIOD + "-" + (PERIOD + 5),
               "--checkpoint",
               getBundle(2, 0).resolve(SignedCheckpoint.FILE_NAME))
           .assertResult(0, "as of seal 5");
@@ -372,8 +374,6 @@ class SpanAuditTest {
     for (Verifier verifier : Verifier.values()) {
       String invoicedPence =
           readInvoiceField(verifier, "net_pence", getBundle(1, 0), getBundle(2, 3));
-      String previousPence =
-          readInvoiceField(verifier, "previous_pence", bundles, "--checkpoint", checkpoint);
 
       Object[] arguments = {
         bundles, "--checkpoint", checkpoint, "--invoiced-periods", (PERIOD + 1) + "-" + (PERIOD + 2)
@@ -381,10 +381,14 @@ class SpanAuditTest {
       assertEquals(invoicedPence, readInvoiceField(verifier, "previous_pence", arguments));
       arguments[4] = (PERIOD + 6) + "-" + (PERIOD + 9);
       assertEquals("0", readInvoiceField(verifier, "previous_pence", arguments));
-      // A checkpoint alone stands for every period that its seal had closed.
       arguments[4] = PERIOD + "-" + (PERIOD + 5);
-      assertEquals(previousPence, readInvoiceField(verifier, "previous_pence", arguments));
-      assertNotEquals(invoicedPence, previousPence);
+      assertNotEquals(invoicedPence, readInvoiceField(verifier, "previous_pence", arguments));
+      String report =
+          verifier
+              .verifyBundles(bundles, "--trust", trustFile, "--checkpoint", checkpoint, "--json")
+              .output();
+      assertFalse(report.matches("(?s).*\"previous_pence\": ?\"-?[1-9].*"), report);
+      assertTrue(report.contains("previous_pence"), report);
     }
   }
 
@@ -407,6 +411,11 @@ class SpanAuditTest {
       verifier
           .verifyBundles(bundles, "--trust", trustFile, "--invoiced-periods", "1-2")
           .assertResult(2, "requires --checkpoint");
+      Path invoice = directory.resolve("invoice.csv");
+      verifier
+          .verifyBundles(
+              bundles, "--trust", trustFile, "--checkpoint", checkpoint, "--invoice", invoice)
+          .assertResult(2, "requires --invoiced-periods");
     }
   }
 

@@ -18,13 +18,25 @@ public final class InvoicedPeriodsOption {
       names = NAME,
       paramLabel = "FIRST-LAST",
       description =
-          "The period indexes of the invoice that --checkpoint belongs to. Default: every period that its seal had closed.")
+          "The period indexes of the invoice that --checkpoint belongs to.")
   private @Nullable String value;
 
-  /** Returns a predicate that accepts the periods of the earlier invoice. */
-  public LongPredicate parsePeriods(CommandLine commandLine, boolean hasCheckpoint) {
+  /**
+   * Returns a predicate that accepts the periods of the earlier invoice.
+   *
+   * @param printsInvoice whether the checkpoint can only be an earlier invoice's
+   */
+  public LongPredicate parsePeriods(
+      CommandLine commandLine, boolean hasCheckpoint, boolean printsInvoice) {
     if (value == null) {
-      return _ -> true;
+      if (hasCheckpoint && printsInvoice) {
+        throw new ParameterException(
+            commandLine,
+            "an invoice with --checkpoint requires "
+                + NAME
+                + ", since a checkpoint does not record which periods were billed");
+      }
+      return _ -> false;
     }
     if (!hasCheckpoint) {
       throw new ParameterException(commandLine, NAME + " " + value + " requires --checkpoint");

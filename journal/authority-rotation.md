@@ -30,7 +30,7 @@ Messages may be reordered anyway. The same check records who still uses an old c
 
 ## What it cannot do
 
-The thief of a key can forge a device certificate with any serial number, and renew it by EST during the overlap. The renewing node has nothing that the thief lacks, so only `issue-batch` excludes that.
+The thief of a key can forge a device certificate with any serial number, and renew it by EST during the overlap. The renewing node has nothing that the thief lacks, so only `issue-batch` excludes that, and EST [refuses by default](bugs/forged-certificate-outlasts-rotation.md).
 
 ## Under load
 

@@ -3,6 +3,7 @@ package com.rubicell.api;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.security.AccessRole;
+import com.rubicell.security.AuthorityNames;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
@@ -26,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +43,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class RenewalServer {
   public static final String RECORDS_PATH = "/renewals";
+
+  /** Holds the outgoing authorities whose keys have not leaked, by the administrator's word. */
+  public static final String RENEWABLE_FILE = "renewable.pem";
+
   static final String REENROLL_PATH = "/.well-known/est/simplereenroll";
   private static final Logger LOGGER = LoggerFactory.getLogger(RenewalServer.class);
   private static final String CONTENT_TYPE = "application/pkcs7-mime; smime-type=certs-only";
@@ -48,6 +54,8 @@ public final class RenewalServer {
   private static final int MAX_CONNECTION_COUNT = 4096;
   private static final long MAX_CONNECTION_AGE_MILLIS = 60_000;
 
+  private final Path directory;
+  private final TlsProvider tls;
   private final DispatchAccess access;
   private final Revocations revocations;
   private final RenewalRecords records;
@@ -62,9 +70,11 @@ public final class RenewalServer {
       DispatchAccess access,
       BooleanSupplier hasCurrentRevocations)
       throws IOException {
+    this.directory = directory;
     this.access = access;
+    tls = node.getTlsProvider().orElseThrow();
     authority = CertificateAuthority.load(directory);
-    node.getTlsProvider().orElseThrow().addRenewalListener(_ -> reloadAuthority(directory));
+    tls.addRenewalListener(_ -> reloadAuthority());
     revocations = node.getRevocations();
     records = new RenewalRecords(Files.createDirectories(directory.resolve("issued")));
     authenticator =
@@ -86,7 +96,6 @@ public final class RenewalServer {
   }
 
   private void startListener(NodeContext node) throws IOException, InterruptedException {
-    TlsProvider tls = node.getTlsProvider().orElseThrow();
     var router = new ApiRouter(vertx, this::authenticateCaller);
     router.addAnonymous(
         HttpMethod.GET,
@@ -132,7 +141,7 @@ public final class RenewalServer {
         router.getRouter());
   }
 
-  private void reloadAuthority(Path directory) {
+  private void reloadAuthority() {
     try {
       authority = CertificateAuthority.load(directory);
     } catch (IOException e) {
@@ -198,8 +207,34 @@ public final class RenewalServer {
             Identity.getPeerCertificate(request.getRouting().request().sslSession()));
     X509Certificate renewed =
         issueRenewal(authority, revocations, previous, parsePublicKey(request));
-    records.addCertificate(CertificateSummary.fromCertificate(renewed));
+    var summary = CertificateSummary.fromCertificate(renewed);
+    if (!revocations.isOutgoing(summary)) {
+      requireUnforgedIssuer(previous);
+    }
+    records.addCertificate(summary);
     return Pem.encodePkcs7(List.of(renewed));
+  }
+
+  /**
+   * The thief of an outgoing authority's key can forge any device's certificate, and its renewal
+   * would outlast that authority. The caller's connection may be older than the last step.
+   */
+  private void requireUnforgedIssuer(CertificateSummary previous) throws IOException {
+    var issuers =
+        new ArrayList<>(
+            List.of(
+                tls.getCredentials().authorityCertificates().getLast(),
+                authority.getCertificates().getLast()));
+    if (Files.exists(directory.resolve(RENEWABLE_FILE))) {
+      issuers.addAll(Pem.readCertificates(directory.resolve(RENEWABLE_FILE)));
+    }
+    if (issuers.stream().map(AuthorityNames::getName).noneMatch(previous.issuerName()::equals)) {
+      throw new ApiException(
+          403,
+          "forbidden",
+          "the authority of this certificate is being replaced, and its key may have leaked; an administrator must issue a new certificate to "
+              + previous.identity());
+    }
   }
 
   /**

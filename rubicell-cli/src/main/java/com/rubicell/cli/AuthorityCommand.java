@@ -37,18 +37,31 @@ public final class AuthorityCommand {
       @Option(names = "--renewal-only", description = "Replace only the renewal authority.")
           boolean isRenewalOnly)
       throws IOException {
-    ClusterDirectory directory = openCluster(cluster, RotationStep.ADD);
-    if (isRenewalOnly && !directory.isRenewalEnabled()) {
-      throw new IllegalArgumentException("--renewal-only needs 'certificate enable-renewal'");
+    try (var _ = cluster.acquireLock()) {
+      ClusterDirectory directory = openCluster(cluster, RotationStep.ADD);
+      if (isRenewalOnly && !directory.isRenewalEnabled()) {
+        throw new IllegalArgumentException("--renewal-only needs 'certificate enable-renewal'");
+      }
+      new AuthorityRotation(directory)
+          .applyStep(RotationStep.ADD, isRenewalOnly, new RevocationList());
     }
-    new AuthorityRotation(directory)
-        .applyStep(RotationStep.ADD, isRenewalOnly, new RevocationList());
     printNextAction("Then run 'rubicell authority move-clients'.");
   }
 
   @Command(name = "move-clients", description = "Step 2: issue new certificates to clients.")
-  void moveClients(@Mixin StepOptions options) throws IOException {
+  void moveClients(
+      @Mixin StepOptions options,
+      @Option(
+              names = "--not-leaked",
+              description = "No old key has leaked, so devices may move to the new one by EST.")
+          boolean isNotLeaked)
+      throws IOException {
     applyStep(RotationStep.MOVE_CLIENTS, options);
+    if (isNotLeaked) {
+      try (var _ = options.cluster.acquireLock()) {
+        new AuthorityRotation(options.cluster.open()).allowRenewalOfOldCertificates();
+      }
+    }
     printNextAction(
         "Then give each client and device the new ca.pem and a new certificate, and run 'rubicell authority move-nodes'.");
   }
@@ -83,21 +96,23 @@ public final class AuthorityCommand {
   }
 
   private void applyStep(RotationStep step, StepOptions options) throws IOException {
-    ClusterDirectory directory = openCluster(options.cluster, step);
-    var rotation = new AuthorityRotation(directory);
-    if (!options.isForced && rotation.readLastStep() != step) {
-      List<String> obstacles = rotation.listObstacles();
-      if (!obstacles.isEmpty()) {
-        throw new IOException(
-            "nothing was changed, because 'authority status' lists %s who could lose access: %s"
-                .formatted(
-                    obstacles.size(),
-                    String.join(
-                        "; ", obstacles.stream().limit(MAX_LISTED_OBSTACLE_COUNT).toList())));
+    try (var _ = options.cluster.acquireLock()) {
+      ClusterDirectory directory = openCluster(options.cluster, step);
+      var rotation = new AuthorityRotation(directory);
+      if (!options.isForced && rotation.readLastStep() != step) {
+        List<String> obstacles = rotation.listObstacles();
+        if (!obstacles.isEmpty()) {
+          throw new IOException(
+              "nothing was changed, because 'authority status' lists %s who could lose access: %s"
+                  .formatted(
+                      obstacles.size(),
+                      String.join(
+                          "; ", obstacles.stream().limit(MAX_LISTED_OBSTACLE_COUNT).toList())));
+        }
       }
+      rotation.applyStep(
+          step, /* isRenewalOnly= */ false, new CertificateInventory(directory).fetchRevocations());
     }
-    rotation.applyStep(
-        step, /* isRenewalOnly= */ false, new CertificateInventory(directory).fetchRevocations());
   }
 
   /** Throws unless {@code step} is the next step, or repeats the last. */

@@ -80,19 +80,21 @@ public final class CertificateCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterDirectory directory = cluster.open();
-      List<NodeId> nodes = directory.getTopology().getRenewalNodes();
-      if (nodes.isEmpty() || directory.configuration().isPlaintext()) {
-        throw new IllegalArgumentException("renewal needs TLS, and api-0 or api-1 in [hosts]");
+      try (var _ = cluster.acquireLock()) {
+        ClusterDirectory directory = cluster.open();
+        List<NodeId> nodes = directory.getTopology().getRenewalNodes();
+        if (nodes.isEmpty() || directory.configuration().isPlaintext()) {
+          throw new IllegalArgumentException("renewal needs TLS, and api-0 or api-1 in [hosts]");
+        }
+        ClusterInitializer.enableRenewal(directory);
+        System.out.println(
+            "Copy each node's 'renewal' directory to its host. Restart the gateways, then "
+                + nodes
+                + ", which will serve:");
+        nodes.forEach(
+            node -> System.out.println(directory.getRenewalEndpoint(node) + "/.well-known/est"));
+        return 0;
       }
-      ClusterInitializer.enableRenewal(directory);
-      System.out.println(
-          "Copy each node's 'renewal' directory to its host. Restart the gateways, then "
-              + nodes
-              + ", which will serve:");
-      nodes.forEach(
-          node -> System.out.println(directory.getRenewalEndpoint(node) + "/.well-known/est"));
-      return 0;
     }
   }
 
@@ -178,45 +180,47 @@ public final class CertificateCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterDirectory clusterDirectory = cluster.open();
-      var authority = CertificateAuthority.load(clusterDirectory.getAuthorityDirectory());
-      RevocationList revocations =
-          skipsRevocationCheck ? new RevocationList() : fetchRevocations(clusterDirectory);
-      int exitStatus = 0;
-      for (Path directory : directories) {
-        X509Certificate previous =
-            Pem.readCertificate(directory.resolve(Credentials.CERTIFICATE_FILE));
-        if (!Identity.isSignedByAny(previous, authority.getCertificates())) {
-          throw new IllegalArgumentException(
-              "the certificate in " + directory + " is not from this cluster's authority");
+      try (var _ = cluster.acquireLock()) {
+        ClusterDirectory clusterDirectory = cluster.open();
+        var authority = CertificateAuthority.load(clusterDirectory.getAuthorityDirectory());
+        RevocationList revocations =
+            skipsRevocationCheck ? new RevocationList() : fetchRevocations(clusterDirectory);
+        int exitStatus = 0;
+        for (Path directory : directories) {
+          X509Certificate previous =
+              Pem.readCertificate(directory.resolve(Credentials.CERTIFICATE_FILE));
+          if (!Identity.isSignedByAny(previous, authority.getCertificates())) {
+            throw new IllegalArgumentException(
+                "the certificate in " + directory + " is not from this cluster's authority");
+          }
+          Identity identity = Identity.fromCertificate(previous);
+          if (!Files.exists(directory.resolve(Credentials.KEY_FILE))) {
+            throw new IllegalArgumentException(
+                directory
+                    + " has no "
+                    + Credentials.KEY_FILE
+                    + "; get a new request from "
+                    + identity
+                    + " and use 'certificate issue --request'");
+          }
+          var summary = CertificateSummary.fromCertificate(previous);
+          if (summary.isRevoked(revocations)) {
+            System.err.println(
+                "the certificate of "
+                    + identity
+                    + " in "
+                    + directory
+                    + " is revoked, and was not renewed; --no-revocation-check admits that identity again");
+            exitStatus = 1;
+            continue;
+          }
+          printCertificate(
+              new CertificateInventory(clusterDirectory)
+                  .renewCredentials(authority, summary, directory),
+              directory);
         }
-        Identity identity = Identity.fromCertificate(previous);
-        if (!Files.exists(directory.resolve(Credentials.KEY_FILE))) {
-          throw new IllegalArgumentException(
-              directory
-                  + " has no "
-                  + Credentials.KEY_FILE
-                  + "; get a new request from "
-                  + identity
-                  + " and use 'certificate issue --request'");
-        }
-        var summary = CertificateSummary.fromCertificate(previous);
-        if (summary.isRevoked(revocations)) {
-          System.err.println(
-              "the certificate of "
-                  + identity
-                  + " in "
-                  + directory
-                  + " is revoked, and was not renewed; --no-revocation-check admits that identity again");
-          exitStatus = 1;
-          continue;
-        }
-        printCertificate(
-            new CertificateInventory(clusterDirectory)
-                .renewCredentials(authority, summary, directory),
-            directory);
+        return exitStatus;
       }
-      return exitStatus;
     }
 
     private static RevocationList fetchRevocations(ClusterDirectory directory) throws IOException {

@@ -66,21 +66,23 @@ public final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      ClusterDirectory directory = cluster.open();
-      ConfigurationChecks.checkUpdate(directory);
-      JournalChanges.requireVotersKept(directory);
-      var changes = JournalChanges.computeChanges(directory, () -> fetchShardCount(directory));
-      long firstSettlerSeal = SettlerAddition.prepareUpdate(directory);
-      printWarnings(directory);
-      changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
-      for (NodeId node :
-          ClusterInitializer.writeHostFiles(
-              directory, changes.unusedReplicas(), firstSettlerSeal)) {
-        System.out.println("Created " + directory.getNodeDirectory(node));
+      try (var _ = cluster.acquireLock()) {
+        ClusterDirectory directory = cluster.open();
+        ConfigurationChecks.checkUpdate(directory);
+        JournalChanges.requireVotersKept(directory);
+        var changes = JournalChanges.computeChanges(directory, () -> fetchShardCount(directory));
+        long firstSettlerSeal = SettlerAddition.prepareUpdate(directory);
+        printWarnings(directory);
+        changes.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+        for (NodeId node :
+            ClusterInitializer.writeHostFiles(
+                directory, changes.unusedReplicas(), firstSettlerSeal)) {
+          System.out.println("Created " + directory.getNodeDirectory(node));
+        }
+        System.out.println(
+            "Wrote each host's cluster.toml under " + directory.root().resolve("hosts"));
+        return 0;
       }
-      System.out.println(
-          "Wrote each host's cluster.toml under " + directory.root().resolve("hosts"));
-      return 0;
     }
 
     private static OptionalInt fetchShardCount(ClusterDirectory directory)
@@ -205,16 +207,18 @@ public final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterDirectory directory = cluster.open();
-      System.out.println(
-          "New statements need "
-              + SettlerAddition.completeAddition(directory).getThreshold(Long.MAX_VALUE)
-              + " of the "
-              + directory.configuration().getSettings().settlerCount()
-              + " settlers. Give "
-              + directory.getTrustFile()
-              + " to the auditors, and copy it to the settlers' hosts.");
-      return 0;
+      try (var _ = cluster.acquireLock()) {
+        ClusterDirectory directory = cluster.open();
+        System.out.println(
+            "New statements need "
+                + SettlerAddition.completeAddition(directory).getThreshold(Long.MAX_VALUE)
+                + " of the "
+                + directory.configuration().getSettings().settlerCount()
+                + " settlers. Give "
+                + directory.getTrustFile()
+                + " to the auditors, and copy it to the settlers' hosts.");
+        return 0;
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package com.rubicell.cli;
 
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -16,6 +17,10 @@ public final class ClusterOption {
 
   public Path getPath() {
     return directory;
+  }
+
+  public ClusterLock acquireLock() throws IOException {
+    return ClusterLock.acquireLock(directory);
   }
 
   public ClusterDirectory open() throws IOException {

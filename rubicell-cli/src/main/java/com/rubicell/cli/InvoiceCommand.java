@@ -72,7 +72,8 @@ public final class InvoiceCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--csv cannot be combined with --json");
     }
     LongPredicate isInvoicedPeriod =
-        invoicedPeriods.parsePeriods(spec.commandLine(), checkpointFile != null, /* printsInvoice= */ true);
+        invoicedPeriods.parsePeriods(
+            spec.commandLine(), checkpointFile != null, /* printsInvoice= */ true);
     Optional<Checkpoint> checkpoint =
         Optional.ofNullable(checkpointFile).map(ExportCommand::readCheckpoint);
     long checkpointSeal = checkpoint.map(Checkpoint::sealNumber).orElse(0L);

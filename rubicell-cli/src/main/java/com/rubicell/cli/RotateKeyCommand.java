@@ -10,6 +10,7 @@ import com.rubicell.client.statement.StatementClient;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.ClusterLock;
 import com.rubicell.node.cluster.NodeSigningKeys;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
@@ -76,10 +77,12 @@ final class RotateKeyCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           (isSettler ? "--activate" : "--first-seal") + " does not apply to " + node);
     }
-    if (isSettler) {
-      rotateSettlerKey(cluster, node);
-    } else {
-      rotateReceiptKey(cluster, node);
+    try (var _ = ClusterLock.acquireLock(cluster.root())) {
+      if (isSettler) {
+        rotateSettlerKey(cluster, node);
+      } else {
+        rotateReceiptKey(cluster, node);
+      }
     }
     return 0;
   }

@@ -1,18 +1,18 @@
 package com.rubicell.gateway;
 
-import java.util.Optional;
-import com.rubicell.model.dispatch.MeterCorrectionProposal;
-import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.RevisionRequest;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.SealDelay;
 import com.rubicell.protocol.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SealWaitTest {

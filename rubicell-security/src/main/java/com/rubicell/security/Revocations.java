@@ -88,8 +88,13 @@ public final class Revocations {
 
   private synchronized void recordHolder(Identity holder, long nowMillis) {
     removeIdleHolders(nowMillis);
-    if (lastUseMillisByHolder.size() < MAX_HOLDER_COUNT
-        || lastUseMillisByHolder.containsKey(holder)) {
+    // Nodes move last, and must not hide a client until then.
+    boolean isNode = holder.role() == AccessRole.NODE;
+    if (lastUseMillisByHolder.containsKey(holder)
+        || lastUseMillisByHolder.keySet().stream()
+                .filter(other -> (other.role() == AccessRole.NODE) == isNode)
+                .count()
+            < MAX_HOLDER_COUNT) {
       lastUseMillisByHolder.put(holder, nowMillis);
     }
   }

@@ -46,6 +46,9 @@ class AuthorityRotationTest {
       mv new-key.pem key.pem
       """;
 
+  private static final String OLD_CONNECTION_STATUS =
+      "'.\nbattery:home uses its old certificate at gateway-0\n";
+
   @TempDir Path root;
   private LocalCluster cluster;
 
@@ -112,21 +115,26 @@ class AuthorityRotationTest {
     waitForStatus("move-clients");
     runCommand("authority", "move-clients");
     assertRefused("move-nodes", "battery:home has no certificate of the new authority");
+    // The thief of the old key could have forged this device's certificate.
+    TestCluster.waitUntil(
+        "the api node has the new renewal authority",
+        () -> runScript(device, RENEW).standardError().contains("403"));
+    runCommand("authority", "move-clients", "--not-leaked");
 
     Path oldDevice = root.resolve("old-device");
     runScript(device, "cp -r . " + oldDevice).requireSuccess();
     Process oldConnection = createScript(oldDevice, SUBSCRIBE).start();
     try {
       TestCluster.waitUntil(
-          "the device has moved",
-          () -> runScript(device, RENEW).exitStatus() == 0 && runStatus().exitStatus() == 0);
-      runCommand("authority", "move-nodes");
+          "the device has moved, but for its old connection",
+          () ->
+              runScript(device, RENEW).exitStatus() == 0
+                  && runStatus().standardOutput().endsWith(OLD_CONNECTION_STATUS));
+      assertRefused("move-nodes", "battery:home uses its old certificate");
+      runCommand("authority", "move-nodes", "--force");
       TestCluster.waitUntil(
           "only the old connection is left",
-          () ->
-              runStatus()
-                  .standardOutput()
-                  .endsWith("'.\nbattery:home uses its old certificate at gateway-0\n"));
+          () -> runStatus().standardOutput().endsWith(OLD_CONNECTION_STATUS));
       sendCease();
       runCommand("authority", "retire", "--force");
       TestCluster.waitUntil("the old connection is closed", () -> !oldConnection.isAlive());

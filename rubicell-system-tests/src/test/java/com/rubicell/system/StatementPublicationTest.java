@@ -616,7 +616,9 @@ class StatementPublicationTest {
 
     String csv =
         TestCluster.runCommand(
-                cluster, Stream.concat(Stream.of("invoice", "--csv", periodsOption), span.stream()).toArray())
+                cluster,
+                Stream.concat(Stream.of("invoice", "--csv", periodsOption), span.stream())
+                    .toArray())
             .requireSuccess();
 
     assertEquals(Files.readString(invoiceFile), csv);

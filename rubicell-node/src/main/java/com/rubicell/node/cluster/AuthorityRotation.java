@@ -1,6 +1,7 @@
 package com.rubicell.node.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.rubicell.api.RenewalServer;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -9,7 +10,9 @@ import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
+import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
+import com.rubicell.security.PrivateFiles;
 import com.rubicell.security.RotationStep;
 import com.rubicell.security.TrustedAuthorities;
 import java.io.IOException;
@@ -83,6 +86,21 @@ public record AuthorityRotation(ClusterDirectory cluster) {
     }
   }
 
+  /** Lets the renewal nodes renew the certificates of the outgoing authorities. */
+  public void allowRenewalOfOldCertificates() throws IOException {
+    if (cluster.isRenewalEnabled()) {
+      var authorities = new ArrayList<>(readCertificates(cluster.getAuthorityDirectory()));
+      authorities.addAll(readCertificates(cluster.getRenewalDirectory()));
+      // The successors are left out, since their keys may leak before the next rotation.
+      authorities.remove(readCertificates(cluster.getAuthorityDirectory()).getLast());
+      authorities.remove(readCertificates(cluster.getRenewalDirectory()).getLast());
+      PrivateFiles.write(
+          cluster.getRenewalDirectory().resolve(RenewalServer.RENEWABLE_FILE),
+          Pem.formatCertificates(authorities));
+      ClusterInitializer.enableRenewal(cluster);
+    }
+  }
+
   /** Returns one line for each node, client or connection that is not ready for the next step. */
   public List<String> listObstacles() throws IOException {
     RotationStep nextStep = readLastStep().getNextStep();
@@ -95,6 +113,11 @@ public record AuthorityRotation(ClusterDirectory cluster) {
       status = ClusterStatus.fetchWithRetries(cluster, client);
     }
     var obstacles = new ArrayList<String>();
+    if (nextStep == RotationStep.MOVE_NODES || nextStep == RotationStep.RETIRE) {
+      listRemainingClients(trusted)
+          .forEach(
+              identity -> obstacles.add(identity + " has no certificate of the new authority"));
+    }
     for (NodeId node : cluster.getTopology().getNodes()) {
       JsonNode report = status.getReport(node);
       Set<String> expectedNames =
@@ -107,16 +130,14 @@ public record AuthorityRotation(ClusterDirectory cluster) {
           || (nextStep == RotationStep.RETIRE
               && trusted.outgoingNames().contains(report.path("certificate_issuer").asText()))) {
         obstacles.add(node + " has not loaded its new files");
-      } else if (nextStep == RotationStep.RETIRE) {
+      } else if (nextStep == RotationStep.MOVE_NODES || nextStep == RotationStep.RETIRE) {
         for (JsonNode holder : report.path("outgoing_certificates")) {
-          obstacles.add(holder.asText() + " uses its old certificate at " + node);
+          if (nextStep == RotationStep.RETIRE
+              || Identity.parse(holder.asText()).role() != AccessRole.NODE) {
+            obstacles.add(holder.asText() + " uses its old certificate at " + node);
+          }
         }
       }
-    }
-    if (nextStep == RotationStep.MOVE_NODES || nextStep == RotationStep.RETIRE) {
-      listRemainingClients(trusted)
-          .forEach(
-              identity -> obstacles.add(identity + " has no certificate of the new authority"));
     }
     return obstacles;
   }

@@ -61,8 +61,9 @@ public record CertificateInventory(ClusterDirectory cluster) {
     Credentials renewed = authority.issueCredentials(previous.identity(), hosts);
     // The only record of a certificate of cluster init is the file that is replaced here.
     addCertificates(List.of(CertificateSummary.fromCertificate(renewed.certificate()), previous));
-    renewed.save(directory);
+    // A repetition skips a directory whose own certificate is new, so that is written last.
     authority.writeRsaCredentials(previous.identity(), hosts, directory);
+    renewed.save(directory);
     return renewed.certificate();
   }
 

@@ -1,5 +1,6 @@
 package com.rubicell.node.cluster;
 
+import com.rubicell.api.RenewalServer;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.Topology;
@@ -267,6 +268,12 @@ public final class ClusterInitializer {
       if (node.role() == NodeRole.GATEWAY) {
         authority.saveCertificate(outputDirectory);
       } else if (directory.getTopology().getRenewalNodes().contains(node)) {
+        Path renewableFile = directory.getRenewalDirectory().resolve(RenewalServer.RENEWABLE_FILE);
+        if (Files.exists(renewableFile)) {
+          PrivateFiles.write(
+              outputDirectory.resolve(RenewalServer.RENEWABLE_FILE),
+              Files.readString(renewableFile));
+        }
         authority.save(outputDirectory);
       }
     }
@@ -308,7 +315,7 @@ public final class ClusterInitializer {
     Credentials credentials = authority.issueCredentials(identity, hosts);
     new CertificateInventory(directory)
         .addCertificates(List.of(CertificateSummary.fromCertificate(credentials.certificate())));
-    credentials.save(directory.getNodeDirectory(node));
     authority.writeRsaCredentials(identity, hosts, directory.getNodeDirectory(node));
+    credentials.save(directory.getNodeDirectory(node));
   }
 }

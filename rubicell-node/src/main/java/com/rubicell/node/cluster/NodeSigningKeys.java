@@ -14,9 +14,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Provides the signing keys of settlers and api nodes. */
 public final class NodeSigningKeys {
@@ -51,16 +52,12 @@ public final class NodeSigningKeys {
         trustFile.keys().stream().filter(key -> key.signer().equals(node)).toList();
     Path outputDirectory = cluster.getNodeDirectory(node);
     if (!nodeKeys.isEmpty()) {
-      var missingKeys = new HashSet<>(nodeKeys.stream().map(TrustedKey::key).toList());
-      for (Path directory : formerDirectories) {
-        for (Map.Entry<String, SigningKey> file :
-            KeyDirectory.readSigningKeys(directory).entrySet()) {
-          if (missingKeys.remove(file.getValue().getVerificationKey())) {
-            PrivateFiles.write(outputDirectory.resolve(file.getKey()), file.getValue().toPem());
-          }
-        }
+      Map<String, SigningKey> files = selectKeyFiles(nodeKeys, formerDirectories);
+      for (Map.Entry<String, SigningKey> file : files.entrySet()) {
+        PrivateFiles.write(outputDirectory.resolve(file.getKey()), file.getValue().toPem());
       }
-      if (!missingKeys.contains(nodeKeys.getLast().key())) {
+      if (files.values().stream()
+          .anyMatch(key -> key.getVerificationKey().equals(nodeKeys.getLast().key()))) {
         return;
       }
       if (node.role() == NodeRole.SETTLER) {
@@ -74,6 +71,29 @@ public final class NodeSigningKeys {
       }
     }
     addKey(node, SigningKey.FILE_NAME);
+  }
+
+  /**
+   * An api node's successive keys share their file names, so a name gets the newest key that has
+   * had it. A key stops being the next one once it or a later one has been activated.
+   */
+  private static Map<String, SigningKey> selectKeyFiles(
+      List<TrustedKey> nodeKeys, List<Path> directories) throws IOException {
+    var candidates = new ArrayList<Map.Entry<String, SigningKey>>();
+    for (Path directory : directories) {
+      candidates.addAll(KeyDirectory.readSigningKeys(directory).entrySet());
+    }
+    candidates.sort(Comparator.comparing(file -> !file.getKey().equals(NEXT_KEY_FILE)));
+    var files = new TreeMap<String, SigningKey>();
+    for (TrustedKey trusted : nodeKeys) {
+      for (Map.Entry<String, SigningKey> file : candidates) {
+        if (file.getValue().getVerificationKey().equals(trusted.key())) {
+          files.remove(NEXT_KEY_FILE);
+          files.put(file.getKey(), file.getValue());
+        }
+      }
+    }
+    return files;
   }
 
   /** Adds a key to the trust file, with which the api node does not sign yet. */

@@ -13,8 +13,10 @@ import com.rubicell.attestation.TrustedKey;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.configuration.ConfigurationException;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
+import com.rubicell.security.Pem;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.signing.KeyDirectory;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -76,6 +79,51 @@ class ClusterInitializerTest {
 
     assertTrue(getKeyDirectory().loadKeys().findSigningKey(9).isPresent());
     assertTrue(getKeyDirectory().loadKeys().findSigningKey(10).isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesAnApiNodeWithItsCurrentAndItsNextKey(boolean hasNextKey) throws IOException {
+    NodeId node = NodeId.parse("api-0");
+    new NodeSigningKeys(cluster).addReceiptKey(node);
+    moveNodes("127.0.0.2", node);
+    new NodeSigningKeys(cluster).addReceiptKey(node);
+    new NodeSigningKeys(cluster).activateReceiptKey(node);
+    if (hasNextKey) {
+      new NodeSigningKeys(cluster).addReceiptKey(node);
+    }
+    Map<String, String> expectedFiles = readKeyFiles(node);
+
+    moveNodes("127.0.0.3", node);
+
+    assertEquals(expectedFiles, readKeyFiles(node));
+  }
+
+  @Test
+  void keepsAGatewaysCertificateUntilItsRsaCertificateIsRenewed() throws IOException {
+    Path directory = cluster.getNodeDirectory(NodeId.parse("gateway-0"));
+    Path certificateFile = directory.resolve(Credentials.CERTIFICATE_FILE);
+    var previous = Pem.readCertificate(certificateFile);
+    Path rsaDirectory = directory.resolve(CertificateAuthority.RSA_DIRECTORY);
+    Files.move(rsaDirectory, directory.resolve("moved"));
+    Files.createFile(rsaDirectory);
+    var authority = CertificateAuthority.load(cluster.getAuthorityDirectory());
+
+    assertThrows(
+        IOException.class,
+        () ->
+            new CertificateInventory(cluster)
+                .renewCredentials(
+                    authority, CertificateSummary.fromCertificate(previous), directory));
+
+    assertEquals(previous, Pem.readCertificate(certificateFile));
+  }
+
+  private Map<String, String> readKeyFiles(NodeId node) throws IOException {
+    var files = new TreeMap<String, String>();
+    KeyDirectory.readSigningKeys(cluster.getNodeDirectory(node))
+        .forEach((name, key) -> files.put(name, key.toPem()));
+    return files;
   }
 
   @Test

@@ -17,8 +17,7 @@ public final class InvoicedPeriodsOption {
   @Option(
       names = NAME,
       paramLabel = "FIRST-LAST",
-      description =
-          "The period indexes of the invoice that --checkpoint belongs to.")
+      description = "The period indexes of the invoice that --checkpoint belongs to.")
   private @Nullable String value;
 
   /**

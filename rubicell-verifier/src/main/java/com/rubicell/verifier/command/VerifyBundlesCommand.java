@@ -124,7 +124,8 @@ public class VerifyBundlesCommand implements Callable<Integer> {
             trustFile,
             pinnedRulesets,
             checkpointFile,
-            invoicedPeriods.parsePeriods(spec.commandLine(), checkpointFile != null, invoiceFile != null),
+            invoicedPeriods.parsePeriods(
+                spec.commandLine(), checkpointFile != null, invoiceFile != null),
             receiptsFiles,
             new BundleVerifier.Coverage(!isSample, !receiptsFiles.isEmpty() && !hasPartialReceipts),
             invoiceFile,

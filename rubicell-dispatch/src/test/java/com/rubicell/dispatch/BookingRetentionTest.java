@@ -41,13 +41,24 @@ class BookingRetentionTest {
 
   @Test
   void keepsBookingUntilOneDayAfterItsCancellation() {
-    addAcceptance("booking", 0, 48, 72);
+    addAcceptance("booking", 0, 24, 25);
     fillChunks(0, 24);
     addAcceptance("cancellation", 23, 23, 24);
-    store.setSpan(1, new SpanInForce(createSpan(48, 48), lastIndex, true, new int[] {0, 1}));
+    store.setSpan(1, new SpanInForce(createSpan(24, 24), lastIndex, true, new int[] {0, 1}));
     fillChunks(24, 48);
     assertTrue(store.findDecision("booking").isPresent());
     fillChunks(48, 64);
+    assertTrue(store.findDecision("booking").isEmpty());
+  }
+
+  @Test
+  void keepsARemovedBookingUntilItsTimeHasPassed() {
+    addAcceptance("booking", 0, 48, 72);
+    addAcceptance("cease", 0, 0, 1);
+    store.setSpan(1, new SpanInForce(createSpan(48, 48), lastIndex, false, new int[] {0, 1}));
+    fillChunks(0, 72);
+    assertTrue(store.findDecision("booking").isPresent());
+    fillChunks(72, 96);
     assertTrue(store.findDecision("booking").isEmpty());
   }
 

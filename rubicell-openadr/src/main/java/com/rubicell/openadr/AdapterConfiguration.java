@@ -39,7 +39,11 @@ public record AdapterConfiguration(
     Map<String, BigDecimal> pricesByProgramId,
     List<Target> targets) {
   /** An OpenADR target, and the region or zone that it stands for. */
-  public record Target(String name, boolean isZone, String id) {}
+  public record Target(String name, boolean isZone, String id) {
+    List<String> listPayloadTypes() {
+      return isZone ? List.of(Event.EXPORT_LIMIT, Event.IMPORT_LIMIT) : List.of(Event.SETPOINT);
+    }
+  }
 
   /** The PEM files of the webhook. */
   public record TlsFiles(Path certificateFile, Path keyFile) {}

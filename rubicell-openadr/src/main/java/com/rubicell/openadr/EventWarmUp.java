@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Takes an example event through the code of a real one, without sending anything, so that the
@@ -38,7 +39,8 @@ final class EventWarmUp {
     String text = NOTIFICATION.replace("NOW", now.toString());
     var _ = Model.MAPPER.readValue(text, Model.Notification.class);
     Model.Event message = Model.bind(Model.MAPPER.readTree(text).path("object"), Model.Event.class);
-    Event event = Event.parse(message, List.of(Event.SETPOINT), now);
+    Event event =
+        new EventParser(List.of(Event.SETPOINT), Set.of(), List.of()).parseEvent(message, now);
     String id = Ids.computeHash(event.id(), now);
     List<Segment> segments = Segment.computeEffectiveSchedule(List.of(event), Event.SETPOINT, now);
     return BookingPlan.compute(

@@ -1,5 +1,6 @@
 package com.rubicell.openadr;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -66,11 +67,22 @@ final class Model {
 
   record Payload(String type, List<Object> values) {}
 
-  record PayloadDescriptor(String objectType, String payloadType, String units) {}
+  record Program(List<PayloadDescriptor> payloadDescriptors) {}
+
+  record PayloadDescriptor(
+      String objectType, String payloadType, String units, String readingType) {
+    static final String REPORT_TYPE = "REPORT_PAYLOAD_DESCRIPTOR";
+
+    @JsonIgnore
+    boolean isForReports() {
+      return objectType.equals(REPORT_TYPE);
+    }
+  }
 
   record ReportDescriptor(
       String payloadType,
       String units,
+      String readingType,
       List<String> targets,
       boolean aggregate,
       @Nullable Integer startInterval,

@@ -5,6 +5,7 @@ import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.InstructionStatus;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.ScheduledSpan;
+import com.rubicell.model.dispatch.Instruction;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -152,11 +153,18 @@ final class RegionReconciler implements Reconciler {
               reason,
               status.path("detail").asText()));
     }
+    return isOverridden(status, clientIdPrefix)
+        ? Optional.of(createOverride(segment))
+        : Optional.empty();
+  }
+
+  /** A restore is no caller: it ceases every booking, and asks that each be made again. */
+  static boolean isOverridden(JsonNode status, String clientIdPrefix) {
     return Stream.concat(
-                status.findValues("ended_by").stream(), status.findValues("cut_by").stream())
-            .allMatch(cause -> cause.path("instruction_id").asText().startsWith(clientIdPrefix))
-        ? Optional.empty()
-        : Optional.of(createOverride(segment));
+            status.findValues("ended_by").stream(), status.findValues("cut_by").stream())
+        .map(cause -> cause.path("instruction_id").asText())
+        .anyMatch(
+            id -> !id.startsWith(clientIdPrefix) && !id.startsWith(Instruction.RESTORE_ID_PREFIX));
   }
 
   private Refusal createOverride(Segment segment) {

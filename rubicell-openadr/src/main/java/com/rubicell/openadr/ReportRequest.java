@@ -51,17 +51,29 @@ record ReportRequest(
               + units
               + "'");
     }
-    List<Event.Interval> intervals = event.intervals();
+    String readingType = selectReadingType(isHistorical, units);
+    if (!List.of("", "DIRECT_READ", readingType)
+        .contains(descriptor.readingType().replace("AVERAGE", "MEAN"))) {
+      throw new IllegalArgumentException(
+          "the readingType of %s must be %s, but was '%s'"
+              .formatted(type, readingType, descriptor.readingType()));
+    }
+    List<Event.Interval> intervals = event.listReportedIntervals();
     int size = intervals.size();
-    int count = Math.min(size, getPositive(descriptor.numIntervals(), size));
-    int step = getPositive(descriptor.frequency(), count);
     int repeatCount = getPositive(Objects.requireNonNullElse(descriptor.repeat(), 1), size);
+    int defaultCount =
+        isHistorical && repeatCount > 1 ? getPositive(descriptor.frequency(), size) : size;
+    int count = Math.min(size, getPositive(descriptor.numIntervals(), defaultCount));
+    int step = getPositive(descriptor.frequency(), count);
+    // A historical report is made at the end of startInterval, and a forecast at its start.
     long index = Objects.requireNonNullElse(descriptor.startInterval(), -1);
     if (index < 0) {
       index = !isHistorical ? 0 : repeatCount == 1 ? size : count;
+    } else if (isHistorical) {
+      index++;
     }
     List<ReportRequest> requests = new ArrayList<>();
-    for (; index <= size && size > 0 && requests.size() < repeatCount; index += step) {
+    for (; index - step < size && size > 0 && requests.size() < repeatCount; index += step) {
       long first = isHistorical ? index - count : index;
       List<Event.Interval> covered =
           intervals.subList(Math.clamp(first, 0, size), Math.clamp(first + count, 0, size));
@@ -74,7 +86,20 @@ record ReportRequest(
             new ReportRequest(type, units, isHistorical, descriptor.aggregate(), dueAt, covered));
       }
     }
+    if (requests.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a report of %s needs intervals, but its descriptor selects none of the event's %s"
+              .formatted(type, size));
+    }
     return requests;
+  }
+
+  String getReadingType() {
+    return selectReadingType(isHistorical, units);
+  }
+
+  private static String selectReadingType(boolean isHistorical, String units) {
+    return !isHistorical ? "FORECAST" : units.equals("KW") ? "MEAN" : "SUMMED";
   }
 
   private static int getPositive(int value, int defaultValue) {

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ final class Reporter {
   private final String clientName;
   private final AdapterConfiguration.Target target;
   private final Map<String, Map<String, SentReport>> sentReportsByEventId = new HashMap<>();
+  private @Nullable IOException rejection;
 
   /** {@code checkTime} is when this instance last compared it with the cluster. */
   private static final class SentReport {
@@ -53,10 +55,20 @@ final class Reporter {
     sentReportsByEventId.keySet().retainAll(eventIds);
   }
 
+  /** Throws if the server has rejected a report since the last call. */
+  void requireNoRejection() throws IOException {
+    IOException last = rejection;
+    rejection = null;
+    if (last != null) {
+      throw last;
+    }
+  }
+
   void sendRefusal(Refusal refusal) throws IOException, InterruptedException {
     String name =
         "refusal-"
             + Ids.computeHash(
+                refusal.eventId(),
                 target.name(),
                 refusal
                     .range()
@@ -77,7 +89,7 @@ final class Reporter {
         createReport(
             refusal.eventId(),
             name,
-            List.of(createDescriptor(REFUSAL_TYPE, "")),
+            List.of(createDescriptor(REFUSAL_TYPE, "", "")),
             new Model.Resource(
                 target.name(),
                 List.of(
@@ -126,6 +138,7 @@ final class Reporter {
         type.toLowerCase(Locale.ROOT)
             + "-"
             + Ids.computeHash(
+                eventId,
                 target.name(),
                 request.isAggregate(),
                 request.isHistorical(),
@@ -146,7 +159,9 @@ final class Reporter {
         createReport(
             eventId,
             name,
-            List.of(createDescriptor(type, request.units()), createDescriptor(QUALITY_TYPE, "")),
+            List.of(
+                createDescriptor(type, request.units(), request.getReadingType()),
+                createDescriptor(QUALITY_TYPE, "", "")),
             new Model.Resource(
                 request.isAggregate() ? "AGGREGATED_REPORT" : target.name(),
                 createIntervals(request, values.get())));
@@ -155,11 +170,9 @@ final class Reporter {
       return;
     }
     if (!listValues(sent.report).equals(listValues(report))) {
-      sent.report =
-          Model.bind(
-              server.send("PUT", VtnClient.getObjectPath("/reports", sent.report.id()), report),
-              Model.Report.class);
-      LOG.info("event {}: revised report {}", eventId, name);
+      if (!writeReport("PUT", VtnClient.getObjectPath("/reports", sent.report.id()), report)) {
+        return;
+      }
     }
     sent.checkTime = now;
   }
@@ -201,10 +214,30 @@ final class Reporter {
 
   private void postReport(Model.Report report) throws IOException, InterruptedException {
     if (findSentReport(report.eventID(), report.reportName()).isEmpty()) {
-      server.send("POST", "/reports", report);
-      LOG.info("event {}: sent report {}", report.eventID(), report.reportName());
-      refreshSentReports(report.eventID());
+      writeReport("POST", "/reports", report);
     }
+  }
+
+  /**
+   * Returns whether the server took the report. A rejection of one report does not stop the others,
+   * and one that was deleted on the server is sent again at the next poll.
+   */
+  private boolean writeReport(String method, String path, Model.Report report)
+      throws IOException, InterruptedException {
+    boolean isWritten = false;
+    try {
+      server.send(method, path, report);
+      LOG.info(
+          "event {}: {} report {}",
+          report.eventID(),
+          method.equals("PUT") ? "revised" : "sent",
+          report.reportName());
+      isWritten = true;
+    } catch (VtnClient.RejectionException e) {
+      rejection = e;
+    }
+    refreshSentReports(report.eventID());
+    return isWritten;
   }
 
   /** The server has no idempotency key, so all instances delete every copy but the first. */
@@ -239,8 +272,10 @@ final class Reporter {
     return new Model.Report("", "", eventId, clientName, name, descriptors, List.of(resource));
   }
 
-  private static Model.PayloadDescriptor createDescriptor(String type, String units) {
-    return new Model.PayloadDescriptor("REPORT_PAYLOAD_DESCRIPTOR", type, units);
+  private static Model.PayloadDescriptor createDescriptor(
+      String type, String units, String readingType) {
+    return new Model.PayloadDescriptor(
+        Model.PayloadDescriptor.REPORT_TYPE, type, units, readingType);
   }
 
   private static Model.IntervalPeriod createPeriod(TimeRange range) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,6 +138,7 @@ final class TargetWorker {
     for (Event event : events) {
       reporter.sendDueReports(event, Instant.now());
     }
+    reporter.requireNoRejection();
     lastSuccessNanos = System.nanoTime();
   }
 
@@ -147,8 +150,7 @@ final class TargetWorker {
   }
 
   private List<Event> fetchEvents() throws IOException, InterruptedException {
-    List<String> payloadTypes =
-        target.isZone() ? List.of(Event.EXPORT_LIMIT, Event.IMPORT_LIMIT) : List.of(Event.SETPOINT);
+    Map<String, Model.Program> programById = new HashMap<>();
     List<Event> parsedEvents = new ArrayList<>();
     List<Refusal> refusals = new ArrayList<>();
     Set<String> ids = new HashSet<>();
@@ -156,11 +158,10 @@ final class TargetWorker {
       Model.EventHeader header = Model.bind(json, Model.EventHeader.class);
       String id = header.id();
       if (header.targets().contains(target.name())
-          && configuration.pricesByProgramId().containsKey(header.programID())
-          && ids.add(id)) {
+          && configuration.pricesByProgramId().containsKey(header.programID())) {
+        ids.add(id);
         try {
-          parsedEvents.add(
-              Event.parse(Model.bind(json, Model.Event.class), payloadTypes, Instant.now()));
+          parsedEvents.add(parseEvent(header, Model.bind(json, Model.Event.class), programById));
         } catch (IllegalArgumentException e) {
           refusals.add(
               new Refusal(id, Optional.empty(), "invalid", String.valueOf(e.getMessage())));
@@ -171,5 +172,37 @@ final class TargetWorker {
     events = parsedEvents;
     invalidEvents = refusals;
     return parsedEvents;
+  }
+
+  private Event parseEvent(
+      Model.EventHeader header, Model.Event message, Map<String, Model.Program> programById)
+      throws IOException, InterruptedException {
+    String programId = header.programID();
+    if (EventParser.needsProgram(message, target.listPayloadTypes())
+        && !programById.containsKey(programId)) {
+      programById.put(programId, fetchProgram(programId));
+    }
+    Set<String> otherPayloadTypes =
+        configuration.targets().stream()
+            .filter(other -> header.targets().contains(other.name()))
+            .flatMap(other -> other.listPayloadTypes().stream())
+            .collect(Collectors.toSet());
+    Model.Program program = programById.getOrDefault(programId, new Model.Program(List.of()));
+    return new EventParser(
+            target.listPayloadTypes(), otherPayloadTypes, program.payloadDescriptors())
+        .parseEvent(message, Instant.now());
+  }
+
+  private Model.Program fetchProgram(String id) throws IOException, InterruptedException {
+    try {
+      return Model.bind(
+          server.send("GET", VtnClient.getObjectPath("/programs", id), null), Model.Program.class);
+    } catch (VtnClient.RejectionException e) {
+      if (e.getStatus() != 403 && e.getStatus() != 404) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          "the event names no units, and its program cannot be read: HTTP " + e.getStatus(), e);
+    }
   }
 }

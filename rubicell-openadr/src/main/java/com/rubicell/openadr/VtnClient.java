@@ -15,14 +15,22 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +53,26 @@ final class VtnClient implements AutoCloseable {
   private volatile long resumeNanos = System.nanoTime();
   private String authorization = "";
   private long tokenExpiryNanos = System.nanoTime();
+  private volatile long tokenIssueNanos = System.nanoTime();
+
+  /** A server may return fewer objects than {@code limit}, so only a shorter page is the last. */
+  private final Map<String, Integer> largestPageSizeByPath = new ConcurrentHashMap<>();
+
+  /** The server answered with a status other than success. */
+  static final class RejectionException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    private RejectionException(int status, String message) {
+      super(message);
+      this.status = status;
+    }
+
+    int getStatus() {
+      return status;
+    }
+  }
 
   VtnClient(AdapterConfiguration configuration) {
     this.configuration = configuration;
@@ -59,6 +87,7 @@ final class VtnClient implements AutoCloseable {
     String query = path + "?" + encodeForm(filters) + "&limit=" + PAGE_SIZE + "&skip=";
     List<JsonNode> objects = new ArrayList<>();
     for (int restartCount = 0; restartCount < MAX_ATTEMPT_COUNT; ) {
+      boolean isFirstPage = objects.isEmpty();
       JsonNode page = send("GET", query + Math.max(0, objects.size() - 1), null);
       if (!page.isArray()) {
         throw new IOException(
@@ -70,7 +99,10 @@ final class VtnClient implements AutoCloseable {
         continue;
       }
       page.forEach(objects::add);
-      if (page.size() < PAGE_SIZE) {
+      if (page.size() <= (isFirstPage ? 0 : 1)
+          || page.size() < largestPageSizeByPath.merge(path, page.size(), Math::max)) {
+        Set<JsonNode> ids = new HashSet<>();
+        objects.removeIf(object -> !ids.add(object.path("id")));
         return objects;
       }
     }
@@ -91,7 +123,10 @@ final class VtnClient implements AutoCloseable {
                     : HttpRequest.BodyPublishers.ofString(Model.MAPPER.writeValueAsString(body)));
     String usedHeader = obtainAuthorization("");
     HttpResponse<String> response = sendWithBackoff(request.setHeader("Authorization", usedHeader));
-    if (response.statusCode() == 401) {
+    // Some servers answer 403 to a token that they no longer accept, but a new one may not help.
+    if (response.statusCode() == 401
+        || (response.statusCode() == 403
+            && System.nanoTime() - tokenIssueNanos > configuration.pollInterval().toNanos())) {
       response =
           sendWithBackoff(request.setHeader("Authorization", obtainAuthorization(usedHeader)));
     }
@@ -116,7 +151,8 @@ final class VtnClient implements AutoCloseable {
       AccessToken token = requestToken();
       authorization = token.toAuthorizationHeader();
       long lifetimeSeconds = token.getLifetime() > 0 ? token.getLifetime() : DEFAULT_TOKEN_SECONDS;
-      tokenExpiryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(lifetimeSeconds) / 10 * 9;
+      tokenIssueNanos = System.nanoTime();
+      tokenExpiryNanos = tokenIssueNanos + TimeUnit.SECONDS.toNanos(lifetimeSeconds) / 10 * 9;
     }
     return authorization;
   }
@@ -165,13 +201,7 @@ final class VtnClient implements AutoCloseable {
         if (response.statusCode() != 429 || attemptCount == MAX_ATTEMPT_COUNT) {
           return response;
         }
-        long delaySeconds =
-            response
-                .headers()
-                .firstValue("Retry-After")
-                .filter(text -> text.matches("\\d{1,9}"))
-                .map(Long::valueOf)
-                .orElse(1L << attemptCount);
+        long delaySeconds = findRetryDelaySeconds(response.headers()).orElse(1L << attemptCount);
         resumeNanos =
             System.nanoTime()
                 + TimeUnit.SECONDS.toNanos(Math.min(delaySeconds, MAX_RETRY_DELAY_SECONDS));
@@ -179,6 +209,24 @@ final class VtnClient implements AutoCloseable {
     } finally {
       requestPermits.release();
     }
+  }
+
+  /** A date counts from the server's own {@code Date}. */
+  static Optional<Long> findRetryDelaySeconds(HttpHeaders headers) {
+    String text = headers.firstValue("Retry-After").orElse("");
+    if (text.matches("\\d{1,9}")) {
+      return Optional.of(Long.valueOf(text));
+    }
+    try {
+      Instant now = headers.firstValue("Date").map(VtnClient::parseDate).orElseGet(Instant::now);
+      return Optional.of(Math.max(1, Duration.between(now, parseDate(text)).toSeconds()));
+    } catch (DateTimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Instant parseDate(String text) {
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from);
   }
 
   /** The request's own timeout would not cover the response's body. */
@@ -203,7 +251,8 @@ final class VtnClient implements AutoCloseable {
   private static JsonNode parseSuccess(HttpResponse<String> response) throws IOException {
     if (response.statusCode() / 100 != 2) {
       String body = response.body().replaceAll("\\s+", " ");
-      throw new IOException(
+      throw new RejectionException(
+          response.statusCode(),
           response.request().method()
               + " "
               + response.uri()

@@ -13,13 +13,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EventTest {
   /** Clocks in London go forward at 01:00 UTC on this day. */
   private static final Instant NOW = Instant.parse("2027-03-28T00:00:00Z");
 
   private static final String START = NOW.toString();
+  private static final String SETPOINT = "DISPATCH_SETPOINT -4";
+  private static final EventParser PARSER =
+      new EventParser(List.of(Event.SETPOINT), Set.of(), List.of());
 
   @Test
   void warmUpReachesTheInstructionsOfItsExample() throws Exception {
@@ -115,6 +121,115 @@ class EventTest {
   }
 
   @Test
+  void takesTheFirstIntervalsStartAndDurationFromTheEvent() throws Exception {
+    String defaults = "'intervalPeriod': {'start': '2027-03-28T02:00:00Z', 'duration': 'PT1H'},";
+    assertEquals(
+        List.of("120-150 4000"),
+        formatSchedule(
+            NOW, parseEvent(PARSER, defaults + formatIntervals("0001-01-01", "PT30M", SETPOINT))));
+    assertEquals(
+        List.of("120-180 4000"),
+        formatSchedule(NOW, parseEvent(PARSER, defaults + formatIntervals("", "PT0S", SETPOINT))));
+    assertEquals(
+        List.of("0-30 4000"),
+        formatSchedule(NOW, parseEvent(PARSER, formatIntervals("0001-01-01", "PT30M", SETPOINT))));
+  }
+
+  @Test
+  void readsDefaultDurationsAsAbsent() throws Exception {
+    Event event =
+        parseEvent("e", "'duration': 'PT0S',", START, "PT1H', 'randomizeStart': 'P0S", "[-1]");
+    assertEquals(List.of("0-60 1000"), formatSchedule(NOW, event));
+    assertEquals(
+        parseEvent("e", "", START, "PT1H', 'randomizeStart': 'PT5M", "[-1]"),
+        parseEvent("e", "", START, "PT1H', 'randomizeStart': '-PT5M", "[-1]"));
+  }
+
+  @Test
+  void takesUnitsFromTheProgramUnlessTheEventHasItsOwn() throws Exception {
+    var amperes = new Model.PayloadDescriptor("", Event.SETPOINT, "AMPS", "");
+    var parser = new EventParser(List.of(Event.SETPOINT), Set.of(), List.of(amperes));
+    String intervals = formatIntervals(START, "PT1H", SETPOINT);
+    String units = "'payloadDescriptors': [{'payloadType': 'DISPATCH_SETPOINT', 'units': 'KW'}],";
+
+    assertThrows(IllegalArgumentException.class, () -> parseEvent(parser, intervals));
+    assertEquals(List.of("0-60 4000"), formatSchedule(NOW, parseEvent(parser, units + intervals)));
+  }
+
+  @Test
+  void dropsNoPayloadThatAsksForAnAction() throws Exception {
+    String withLimit = formatIntervals(START, "PT1H", SETPOINT, "EXPORT_CAPACITY_LIMIT 1");
+    assertThrows(IllegalArgumentException.class, () -> parseEvent(PARSER, withLimit));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> parseEvent(PARSER, formatIntervals(START, "PT1H", SETPOINT, SETPOINT)));
+
+    var besideZone =
+        new EventParser(List.of(Event.SETPOINT), Set.of(Event.EXPORT_LIMIT), List.of());
+    assertEquals(List.of("0-60 4000"), formatSchedule(NOW, parseEvent(besideZone, withLimit)));
+    assertEquals(
+        List.of("0-60 4000"),
+        formatSchedule(
+            NOW, parseEvent(PARSER, formatIntervals(START, "PT1H", SETPOINT, "PRICE 1"))));
+  }
+
+  @Test
+  void refusesOverlapsOnlyWithinAPayloadType() throws Exception {
+    List<String> types = List.of(Event.EXPORT_LIMIT, Event.IMPORT_LIMIT);
+    var parser = new EventParser(types, Set.of(), List.of());
+    String intervals =
+        "'intervals': [%s, %s]"
+            .formatted(
+                formatInterval(START, "PT2H", "EXPORT_CAPACITY_LIMIT 1"),
+                formatInterval(START, "PT1H", "IMPORT_CAPACITY_LIMIT 2"));
+
+    Event event = parseEvent(parser, intervals);
+    types.forEach(type -> assertEquals(1, event.listSegments(type, NOW).size()));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> parseEvent(parser, intervals.replace("IMPORT", "EXPORT")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'startInterval': 1, 'numIntervals': 2, 'frequency': 2, 'repeat': 2|60 [0, 1];120 [2, 3]",
+        "'numIntervals': 2, 'repeat': -1|60 [0, 1];120 [2, 3];140 [4]",
+        "'frequency': 3, 'repeat': -1|90 [0, 1, 2];140 [3, 4]",
+        "'readingType': 'MEAN'|140 [0, 1, 2, 3, 4]"
+      })
+  void reportsEveryIntervalUpToTheEventsEnd(String members, String expectedReports)
+      throws Exception {
+    Event event =
+        parseEvent(
+            "e", "'duration': 'PT140M',", START, "PT30M", "[1]", "[2]", "[3]", "[4]", "[5]", "[6]");
+    assertEquals(
+        expectedReports,
+        String.join(";", formatReports(event, "{'payloadType': 'DEMAND', " + members + "}")));
+  }
+
+  @Test
+  void refusesAReportOfPeaksOrWithoutIntervals() throws Exception {
+    Event event = parseEvent("e", "", START, "PT30M", "[1]");
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> formatReports(event, "{'payloadType': 'DEMAND', 'readingType': 'PEAK'}"));
+    Event emptyEvent = parseEvent("e", "", START, "PT30M");
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> formatReports(emptyEvent, "{'payloadType': 'DEMAND'}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"oadr-1-0, false", "rubicell-restore-epoch-2, false", "stop, true"})
+  void takesOnlyAnotherCallersEntryForAnOverride(String id, boolean isOverridden) throws Exception {
+    JsonNode status = parseJson("{'ended_by': {'instruction_id': '" + id + "'}}");
+    assertEquals(isOverridden, RegionReconciler.isOverridden(status, "oadr-"));
+  }
+
+  @Test
   void schedulesReports() throws Exception {
     Event event = parseEvent("e", "", START, "PT30M", "[1]", "[2]", "[3]");
     assertEquals(List.of("90 [0, 1, 2]"), formatReports(event, "{'payloadType': 'USAGE'}"));
@@ -170,17 +285,31 @@ class EventTest {
                     "{'id': %d, 'payloads': [{'type': 'DISPATCH_SETPOINT', 'values': %s}]}"
                         .formatted(i, values[i]))
             .collect(Collectors.joining(","));
-    return Event.parse(
-        Model.bind(
-            parseJson(
-                """
-            {%s 'id': '%s', 'createdDateTime': '%s', 'modificationDateTime': '%s',
-             'intervalPeriod': {'start': '%s', 'duration': '%s'}, 'intervals': [%s]}
-            """
-                    .formatted(members, id, NOW, NOW, start, duration, intervals)),
-            Model.Event.class),
-        List.of(Event.SETPOINT),
-        NOW);
+    return parseEvent(
+        PARSER,
+        "%s 'id': '%s', 'intervalPeriod': {'start': '%s', 'duration': '%s'}, 'intervals': [%s]"
+            .formatted(members, id, start, duration, intervals));
+  }
+
+  private static Event parseEvent(EventParser parser, String members) throws IOException {
+    String json = "{'createdDateTime': '%s', 'modificationDateTime': '%s', %s}";
+    return parser.parseEvent(
+        Model.bind(parseJson(json.formatted(NOW, NOW, members)), Model.Event.class), NOW);
+  }
+
+  /** Each payload is a type and its value. */
+  private static String formatIntervals(String start, String duration, String... payloads) {
+    return "'intervals': [%s]".formatted(formatInterval(start, duration, payloads));
+  }
+
+  private static String formatInterval(String start, String duration, String... payloads) {
+    return "{'id': 0, 'intervalPeriod': {'start': '%s', 'duration': '%s'}, 'payloads': [%s]}"
+        .formatted(
+            start,
+            duration,
+            Stream.of(payloads)
+                .map(text -> "{'type': '" + text.replace(" ", "', 'values': [") + "]}")
+                .collect(Collectors.joining(",")));
   }
 
   private static JsonNode parseJson(String text) throws IOException {

@@ -23,6 +23,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class TestVtn implements AutoCloseable {
   private int throttledCount;
   private Runnable pageListener = () -> {};
 
+  // These imitate real servers' behaviour.
+  volatile int maxPageSize = 50;
+  volatile int copyCount = 1;
+  volatile int invalidTokenStatus = 401;
+  volatile String rejectedEventId = "";
+
   private record Answer(int status, Object body) {}
 
   public TestVtn() throws IOException, NoSuchAlgorithmException {
@@ -63,6 +70,7 @@ public final class TestVtn implements AutoCloseable {
     httpClient = HttpClient.newBuilder().sslContext(webhookContext).build();
     server.createContext("/", this::handleRequest);
     server.start();
+    putProgram("p", "{'programName': 'flexibility'}");
   }
 
   /** Writes a configuration for this server, followed by {@code text}, and returns its path. */
@@ -81,6 +89,10 @@ public final class TestVtn implements AutoCloseable {
     var event = (ObjectNode) MAPPER.readTree(json.replace('\'', '"'));
     storeObject("events", id, event.put("objectType", "EVENT"));
     notifySubscribers(event);
+  }
+
+  public synchronized void putProgram(String id, String json) throws IOException {
+    storeObject("programs", id, (ObjectNode) MAPPER.readTree(json.replace('\'', '"')));
   }
 
   public synchronized void deleteEvent(String id) {
@@ -194,7 +206,7 @@ public final class TestVtn implements AutoCloseable {
     }
     if (!("Bearer t" + tokenNumber)
         .equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
-      return new Answer(401, "invalid token");
+      return new Answer(invalidTokenStatus, "invalid token");
     }
     List<String> errors =
         contract.isEmpty()
@@ -213,7 +225,12 @@ public final class TestVtn implements AutoCloseable {
     }
     String[] parts = path.split("/", -1);
     return switch (exchange.getRequestMethod()) {
-      case "GET" -> listPage(parts[1], parseForm(exchange.getRequestURI().getRawQuery()));
+      case "GET" ->
+          parts.length == 2
+              ? listPage(parts[1], parseForm(exchange.getRequestURI().getRawQuery()))
+              : Optional.ofNullable(getCollection(parts[1]).get(parts[2]))
+                  .map(object -> new Answer(200, object))
+                  .orElse(new Answer(404, "not found"));
       case "DELETE" ->
           new Answer(getCollection(parts[1]).remove(parts[2]) == null ? 404 : 200, Map.of());
       default ->
@@ -226,7 +243,8 @@ public final class TestVtn implements AutoCloseable {
 
   private Answer writeObject(String collection, String id, ObjectNode object) {
     if (collection.equals("reports")
-        && !getCollection("events").containsKey(object.path("eventID").asText())) {
+        && (!getCollection("events").containsKey(object.path("eventID").asText())
+            || object.path("eventID").asText().equals(rejectedEventId))) {
       return new Answer(409, "unknown eventID");
     }
     storeObject(collection, id, object);
@@ -248,8 +266,9 @@ public final class TestVtn implements AutoCloseable {
                             .path("targets")
                             .valueStream()
                             .anyMatch(name -> name.asText().equals(query.get("targets"))))
+            .flatMap(object -> Collections.nCopies(copyCount, object).stream())
             .skip(Integer.parseInt(query.getOrDefault("skip", "0")))
-            .limit(limit)
+            .limit(Math.min(limit, maxPageSize))
             .toList();
     pageListener.run();
     pageListener = () -> {};

@@ -5,13 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.http.HttpHeaders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VtnClientTest {
   private static final String TABLES =
@@ -33,6 +37,67 @@ class VtnClientTest {
           client.listObjects("/events", FILTERS).stream()
               .map(json -> json.path("id").asText())
               .toList());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1, 21", "20, 1, 119", "50, 2, 1", "50, 2, 60"})
+  void listsEachEventOnceFromSmallPagesOrRepeatedRows(int pageSize, int copyCount, int eventCount)
+      throws Exception {
+    try (var server = new TestVtn();
+        var client = new VtnClient(loadConfiguration(server, TABLES))) {
+      server.maxPageSize = pageSize;
+      server.copyCount = copyCount;
+      for (int i = 0; i < eventCount; i++) {
+        server.putEvent("e" + i, "{'targets': ['a']}");
+      }
+      for (int poll = 0; poll < 2; poll++) {
+        assertEquals(eventCount, client.listObjects("/events", FILTERS).size());
+      }
+    }
+  }
+
+  @Test
+  void renewsATokenThatGets403() throws Exception {
+    try (var server = new TestVtn();
+        var client = new VtnClient(loadConfiguration(server, "poll_interval_s = 1\n" + TABLES))) {
+      server.invalidTokenStatus = 403;
+      assertEquals(List.of(), client.listObjects("/events", FILTERS));
+      server.expireTokens();
+      Thread.sleep(1100);
+      assertEquals(List.of(), client.listObjects("/events", FILTERS));
+    }
+  }
+
+  @Test
+  void countsARetryDateFromTheServersClock() {
+    var headers =
+        Map.of(
+            "Date", List.of("Sun, 10 Jan 2027 17:00:00 GMT"),
+            "Retry-After", List.of("Sun, 10 Jan 2027 17:00:15 GMT"));
+    assertEquals(
+        Optional.of(15L), VtnClient.findRetryDelaySeconds(HttpHeaders.of(headers, (_, _) -> true)));
+  }
+
+  @Test
+  void sendsUniquelyNamedReportsBesideARejectedOne() throws Exception {
+    try (var server = new TestVtn();
+        var client = new VtnClient(loadConfiguration(server, TABLES))) {
+      server.rejectedEventId = "a";
+      var target = new AdapterConfiguration.Target("a", false, "north");
+      var reporter = new Reporter(client, null, "fleet", target);
+      for (String id : List.of("a", "b", "c")) {
+        server.putEvent(id, "{'targets': ['a']}");
+        reporter.sendRefusal(new Refusal(id, Optional.empty(), "invalid", "the same detail"));
+      }
+
+      assertEquals(
+          2,
+          server.listObjects("reports").stream()
+              .map(report -> report.get("reportName"))
+              .distinct()
+              .count());
+      assertThrows(IOException.class, reporter::requireNoRejection);
     }
   }
 

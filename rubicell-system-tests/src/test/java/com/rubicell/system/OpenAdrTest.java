@@ -256,6 +256,20 @@ class OpenAdrTest {
     waitForExportLimits();
   }
 
+  @Test
+  void refusesAValueInItsProgramsOtherUnits() throws Exception {
+    server.putProgram(
+        "q",
+        """
+        {'programName': 'shares', 'payloadDescriptors': [{'objectType': 'EVENT_PAYLOAD_DESCRIPTOR',
+         'payloadType': 'IMPORT_CAPACITY_LIMIT', 'units': 'PERCENT'}]}
+        """);
+    Instant start = Instant.now().plusSeconds(3600);
+    putEvent("percent", "elm", "'programID': 'q'", start, 600, "IMPORT_CAPACITY_LIMIT", "60");
+
+    assertTrue(waitForReport("percent").findValue("values").toString().contains("PERCENT"));
+  }
+
   private static void startAdapter(String keys) throws IOException {
     String name = "openadr-" + ADAPTERS.size();
     Path file =
@@ -263,6 +277,7 @@ class OpenAdrTest {
             directory.resolve(name + ".toml"),
             keys
                 + "poll_interval_s = 1\n[[program]]\nid = 'p'\nprice_per_mwh = 160.5\n"
+                + "[[program]]\nid = 'q'\nprice_per_mwh = 1\n"
                 + "[[target]]\nname = 'elm'\nzone_id = 'elm'\n"
                 + REGION_IDS.stream()
                     .map("[[target]]\nname = '%1$s'\nregion_id = '%1$s'\n"::formatted)

@@ -26,6 +26,9 @@ import java.util.Optional;
 public final class EventStore {
   public static final long RETENTION_MILLIS = 86_400_000;
 
+  /** Open spans have their own limit, but removed bookings need one: this part of the store. */
+  private static final int REMOVED_BOOKING_BYTES_DIVISOR = 16;
+
   private final List<EventChunk> chunks = new ArrayList<>();
 
   /** Instructions that have left the feed, in ascending order of index. */
@@ -217,7 +220,9 @@ public final class EventStore {
     return Optional.of(chunks.get(lower)).filter(chunk -> chunk.containsIndex(index));
   }
 
-  private RetainedChunk dropEndedInstructions(RetainedChunk retained) {
+  /** A caller needs a removed booking's outcome until its time has passed, not to repeat it. */
+  private RetainedChunk dropEndedInstructions(
+      RetainedChunk retained, boolean keepsRemovedBookings) {
     if (retained.medianEndMillis() > expiredTimeMillis) {
       return retained;
     }
@@ -225,7 +230,11 @@ public final class EventStore {
     var endsMillis = new LongArrayList();
     for (int position = 0; position < retained.chunk().getEventCount(); position++) {
       EventStatus status = retained.chunk().getEvent(position);
-      long endMillis = 0;
+      long endMillis =
+          keepsRemovedBookings
+                  && status.event() instanceof DispatchEvent.InstructionAccepted accepted
+              ? accepted.getSpan().endMillis() - RETENTION_MILLIS
+              : 0;
       for (SpanInForce remainder : status.spans()) {
         endMillis = Math.max(endMillis, findEndMillis(remainder));
       }
@@ -298,7 +307,12 @@ public final class EventStore {
       markIncompleteUntil(expired.getLastTimeMillis());
       retainedChunks.add(new RetainedChunk(expired, 0));
     }
-    retainedChunks.replaceAll(this::dropEndedInstructions);
+    long retainedBytes = 0;
+    for (int i = 0; i < retainedChunks.size(); i++) {
+      boolean hasRoom = retainedBytes < maxSnapshotBytes / REMOVED_BOOKING_BYTES_DIVISOR;
+      retainedChunks.set(i, dropEndedInstructions(retainedChunks.get(i), hasRoom));
+      retainedBytes += retainedChunks.get(i).chunk().getSnapshotBytes();
+    }
     retainedChunks.removeIf(retained -> retained.chunk().getEventCount() == 0);
   }
 }

@@ -1,5 +1,8 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.DispatchEntryType;
+import com.rubicell.model.dispatch.HouseholdChange;
+import com.rubicell.protocol.RecordCodec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -68,6 +71,23 @@ final class FleetImportChangeTest {
             true));
     fixture.getReplicas().forEach(fixture::restartReplica);
     assertEquals(List.of("/h2", "z2/h3"), listZonesAndHouseholds());
+  }
+
+  @Test
+  void leavesThePresentPeriodToAHouseholdThatIsRemovedAndThenReplaced() {
+    for (String householdId : List.of("h1", "", "h2")) {
+      fixture.importRows(List.of(createZoneRow("a", "north", "z1", householdId)), true);
+      fixture.getReplicas().forEach(fixture::restartReplica);
+    }
+
+    List<Long> periods =
+        fixture.readEntries().stream()
+            .filter(entry -> entry.header().type() == DispatchEntryType.HOUSEHOLD_CHANGE.getNumber())
+            .map(entry -> RecordCodec.of(HouseholdChange.class).decode(entry.payload()))
+            .map(HouseholdChange::effectivePeriod)
+            .toList();
+    long period = periods.getFirst();
+    assertEquals(List.of(period, period + 1, period + 1), periods);
   }
 
   @Test

@@ -15,6 +15,9 @@ public final class HouseholdTable {
   private static final String SEPARATOR = ",";
   private static final String EMPTY_PAGE = SEPARATOR.repeat(PAGE_SIZE - 1);
 
+  /** Precedes the period from which a battery has no household. No id has this character. */
+  private static final String REMOVAL_PREFIX = "@";
+
   private final List<String> pages;
 
   HouseholdTable(List<String> snapshot) {
@@ -31,6 +34,19 @@ public final class HouseholdTable {
 
   /** Returns the battery's household, or an empty string. */
   public String getHouseholdId(int batteryIndex) {
+    String value = getValue(batteryIndex);
+    return value.startsWith(REMOVAL_PREFIX) ? "" : value;
+  }
+
+  /** Returns whether the battery has no household in {@code period}, and none is pending. */
+  boolean isUnownedFrom(int batteryIndex, long period) {
+    String value = getValue(batteryIndex);
+    return value.isEmpty()
+        || (value.startsWith(REMOVAL_PREFIX)
+            && Long.parseLong(value.substring(REMOVAL_PREFIX.length())) <= period);
+  }
+
+  private String getValue(int batteryIndex) {
     return batteryIndex / PAGE_SIZE < pages.size()
         ? splitPage(batteryIndex / PAGE_SIZE)[batteryIndex % PAGE_SIZE]
         : "";
@@ -43,8 +59,9 @@ public final class HouseholdTable {
       while (pages.size() <= index / PAGE_SIZE) {
         pages.add(EMPTY_PAGE);
       }
+      String id = change.householdIds().get(i);
       idsByPage.computeIfAbsent(index / PAGE_SIZE, this::splitPage)[index % PAGE_SIZE] =
-          change.householdIds().get(i);
+          id.isEmpty() ? REMOVAL_PREFIX + change.effectivePeriod() : id;
     }
     idsByPage.forEach((pageIndex, ids) -> pages.set(pageIndex, String.join(SEPARATOR, ids)));
   }

@@ -224,8 +224,7 @@ public final class StagedImport {
                 row ->
                     fleet
                         .getHouseholds()
-                        .getHouseholdId(fleet.findBatteryIndex(row.batteryId()))
-                        .isEmpty())
+                        .isUnownedFrom(fleet.findBatteryIndex(row.batteryId()), period))
             .toList();
     List<Row> changedRows = unownedRows.isEmpty() ? rows : unownedRows;
     return new HouseholdChange(

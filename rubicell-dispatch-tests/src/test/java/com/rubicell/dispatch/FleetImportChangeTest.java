@@ -1,8 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.DispatchEntryType;
-import com.rubicell.model.dispatch.HouseholdChange;
-import com.rubicell.protocol.RecordCodec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -11,7 +8,10 @@ import com.rubicell.dispatch.request.DispatchReply.Imported;
 import com.rubicell.dispatch.request.DispatchReply.Rejected;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.FleetImportPart.Row;
+import com.rubicell.model.dispatch.HouseholdChange;
+import com.rubicell.protocol.RecordCodec;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,8 @@ final class FleetImportChangeTest {
 
     List<Long> periods =
         fixture.readEntries().stream()
-            .filter(entry -> entry.header().type() == DispatchEntryType.HOUSEHOLD_CHANGE.getNumber())
+            .filter(
+                entry -> entry.header().type() == DispatchEntryType.HOUSEHOLD_CHANGE.getNumber())
             .map(entry -> RecordCodec.of(HouseholdChange.class).decode(entry.payload()))
             .map(HouseholdChange::effectivePeriod)
             .toList();

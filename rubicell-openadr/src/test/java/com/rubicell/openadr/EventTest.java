@@ -292,9 +292,9 @@ class EventTest {
   }
 
   private static Event parseEvent(EventParser parser, String members) throws IOException {
-    String json = "{'createdDateTime': '%s', 'modificationDateTime': '%s', %s}";
-    return parser.parseEvent(
-        Model.bind(parseJson(json.formatted(NOW, NOW, members)), Model.Event.class), NOW);
+    String json =
+        "{'createdDateTime': '%s', 'modificationDateTime': '%s', %s}".formatted(NOW, NOW, members);
+    return parser.parseEvent(Model.bind(parseJson(json), Model.Event.class), NOW);
   }
 
   /** Each payload is a type and its value. */

@@ -129,13 +129,21 @@ public record Credentials(
     }
     try {
       certificate.checkValidity();
-      String algorithm =
-          privateKey.getAlgorithm().equals("RSA")
-              ? "SHA256withRSA"
-              : CertificateAuthority.SIGNATURE_ALGORITHM;
-      if (!isKeyOf(certificate, privateKey, algorithm)) {
-        throw new IOException(KEY_FILE + " does not belong to " + CERTIFICATE_FILE);
-      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e.toString(), e);
+    }
+    if (!hasMatchingKey()) {
+      throw new IOException(KEY_FILE + " does not belong to " + CERTIFICATE_FILE);
+    }
+  }
+
+  public boolean hasMatchingKey() throws IOException {
+    String algorithm =
+        privateKey.getAlgorithm().equals("RSA")
+            ? "SHA256withRSA"
+            : CertificateAuthority.SIGNATURE_ALGORITHM;
+    try {
+      return isKeyOf(certificate, privateKey, algorithm);
     } catch (GeneralSecurityException e) {
       throw new IOException(e.toString(), e);
     }

@@ -113,12 +113,20 @@ class AuthorityRotationTest {
     assertRefused("retire", "no rotation is in progress");
     runCommand("authority", "add");
     waitForStatus("move-clients");
+    Path viewerFile =
+        cluster
+            .getDirectory()
+            .getCredentialsDirectory(AccessRole.VIEWER)
+            .resolve("certificate.pem");
+    String oldViewerCertificate = Files.readString(viewerFile);
     runCommand("authority", "move-clients");
     assertRefused("move-nodes", "battery:home has no certificate of the new authority");
     // The thief of the old key could have forged this device's certificate.
     TestCluster.waitUntil(
         "the api node has the new renewal authority",
         () -> runScript(device, RENEW).standardError().contains("403"));
+    // As if the step had stopped between the viewer's key and its certificate.
+    Files.writeString(viewerFile, oldViewerCertificate);
     runCommand("authority", "move-clients", "--not-leaked");
 
     Path oldDevice = root.resolve("old-device");

@@ -118,7 +118,11 @@ public record CertificateInventory(ClusterDirectory cluster) {
   /** Returns every revocation that the dispatch leader has acknowledged. */
   public RevocationList fetchRevocations() throws IOException {
     var revocations = new RevocationList();
-    try (ApiClient client = cluster.createApiClient(AccessRole.VIEWER)) {
+    // An interrupted renewal leaves one directory with a new key beside its old certificate.
+    boolean isViewerUsable =
+        Credentials.load(cluster.getCredentialsDirectory(AccessRole.VIEWER)).hasMatchingKey();
+    try (ApiClient client =
+        cluster.createApiClient(isViewerUsable ? AccessRole.VIEWER : AccessRole.AUDITOR)) {
       int offset = 0;
       JsonNode page;
       do {

@@ -519,13 +519,15 @@ def parse_market_entry(journal: Journal, decoder: Decoder, header: Header) -> No
         33: lambda: (read_region_id(), *read_integers("qq")),
         54: lambda: (read_region_id(), decoder.read_list(lambda: read_integers("iqqq"))),
         55: lambda: (read_region_id(), *read_integers("qqq")),
-        56: lambda: (journal.battery_ids[decoder.read_int32()],),
         68: lambda: CorrectionRow(decoder.read_text(), *read_integers("qqii")),
+        108: lambda: (journal.battery_ids[decoder.read_int32()],),
     }
     _, period = decoder.read_text(), decoder.read_int64()
     for _ in range(3 if header.entry_type == 68 else 0):
         decoder.read_text()  # The proposal's caller, correction_id and reason.
     values = [read_integers("q")] if header.entry_type == 34 else decoder.read_list(record_readers[header.entry_type])
+    if header.entry_type == 108:
+        values = [(*item, watts) for item, watts in zip(values, decoder.read_list(decoder.read_int32), strict=True)]
     journal.market_entries.append(MarketEntry(header.entry_index, header.time_ms, header.entry_type, period, values))
 
 
@@ -572,7 +574,7 @@ def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: by
                 key = (decoder.read_int64(), journal.region_ids[decoder.read_int32()], bool(decoder.read_byte()))
                 bitmaps = [int.from_bytes(decoder.read_bytes(), "little") for _ in range(5)]
                 journal.deliveries.append(Delivery(header.entry_index, header.time_ms, *key, *bitmaps))
-        case 32 | 33 | 34 | 54 | 55 | 56 | 68:
+        case 32 | 33 | 34 | 54 | 55 | 68 | 108:
             parse_market_entry(journal, decoder, header)
         case 45:
             _, _, issued_at_ms = decoder.read_text(), decoder.read_text(), decoder.read_int64()

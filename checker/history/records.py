@@ -12,7 +12,7 @@ HOLD_TIMEOUT_S = 15
 MAX_CLOCK_DRIFT = 0.001
 METER_STEP_J = 36_000
 AGGREGATOR_PERCENT = 17
-PAY_AS_INSTRUCTED, GB_BALANCING = "pay-as-instructed/4", "gb-balancing/3"
+PAY_AS_INSTRUCTED, GB_BALANCING = "pay-as-instructed/5", "gb-balancing/4"
 
 Json = dict[str, Any]
 

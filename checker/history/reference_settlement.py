@@ -1,4 +1,4 @@
-"""Reference for pay-as-instructed/4 and gb-balancing/3 (docs/spec/baselines.md): one region in one period."""
+"""Reference for pay-as-instructed/5 and gb-balancing/4 (docs/spec/baselines.md): one region in one period."""
 
 import math
 from collections import Counter
@@ -42,6 +42,7 @@ class Meter:
     ratings_w: dict[int, int]  # By direction: 1 for export, -1 for import.
     energies_j: dict[int, int]
     offline_from_s: float = math.inf
+    own_use_w: int = 0
 
 
 class Assessment(NamedTuple):
@@ -92,7 +93,7 @@ def expand_segments(segments: list[tuple[int, ...]]) -> Baseline:
 def assess_delivery(
     deviations_j: list[int], baseline: Baseline, meters: list[Meter], window_s: int
 ) -> list[Assessment]:
-    assessments, battery_count = [], sum(PERIOD_S - 1 in meter.enrolled_seconds for meter in meters)
+    assessments = []
     for window_start in range(0, PERIOD_S, window_s):
         window = range(window_start, min(PERIOD_S, window_start + window_s))
         for sign in (1, -1):
@@ -107,10 +108,14 @@ def assess_delivery(
                 total_j, missing = sum(energies_j), count - len(energies_j)
                 forward_w, opposite_w = (110 * meter.ratings_w[direction] // 100 for direction in (sign, -sign))
                 lower_j, upper_j = -(count * opposite_w + METER_STEP_J), count * forward_w + METER_STEP_J
-                if meter.offline_from_s <= window_start:
-                    lower_j = clamp_value(baseline_j // battery_count, lower_j, 0)
-                least_j += clamp_value(total_j - missing * (opposite_w + METER_STEP_J), lower_j, upper_j)
-                greatest_j += clamp_value(total_j + missing * (forward_w + METER_STEP_J), lower_j, upper_j)
+                worst_j = total_j - missing * (opposite_w + METER_STEP_J)
+                best_j = total_j + missing * (forward_w + METER_STEP_J)
+                if missing and meter.offline_from_s <= window_start:
+                    own_use_w = clamp_value(sign * meter.own_use_w, -opposite_w, forward_w)
+                    assumed_j = (total_j + missing * own_use_w, count * own_use_w)
+                    worst_j, best_j = max(worst_j, min(assumed_j)), min(best_j, max(assumed_j))
+                least_j += clamp_value(worst_j, lower_j, upper_j)
+                greatest_j += clamp_value(best_j, lower_j, upper_j)
                 capped_j += max(0, total_j - upper_j)
                 missing_count += missing
             if seconds:
@@ -131,7 +136,7 @@ def summarize_assessments(assessments: list[Assessment]) -> Json:
 
 
 def integrate_deviation(span: Span, second: int, baseline: Baseline) -> int:
-    """Returns the span's part of a second's deviation under pay-as-instructed/4."""
+    """Returns the span's part of a second's deviation under pay-as-instructed."""
     if second not in baseline or not span.is_accepted():
         return 0
     from_ms, until_ms = max(span.start_ms, 1000 * second), min(span.end_ms, 1000 * second + 1000)
@@ -198,9 +203,14 @@ def create_default_ladder(offer_price: int, bid_price: int) -> list[Pair]:
     return [Pair(-1, 0, bid_price, bid_price), Pair(1, 0, offer_price, offer_price)]
 
 
-def split_deviation(ladder: list[Pair], deviation_j: int) -> dict[int, int]:
-    """Returns each pair's part of deviation_j, by pair id."""
+def list_unsubmitted_pairs(ladder: list[Pair]) -> list[Pair]:
+    return [Pair(ladder[index].pair_id + sign, 0, 0, 0) for index, sign in ((0, -1), (-1, 1)) if ladder[index].band_w]
+
+
+def split_deviation(ladder: list[Pair], baseline_j: int, deviation_j: int) -> dict[int, int]:
+    """Returns each pair's part of deviation_j, by pair id. An unsubmitted pair lies only against the baseline's sign."""
     parts_j = {}
+    ladder = sorted(ladder + [pair for pair in list_unsubmitted_pairs(ladder) if pair.pair_id * baseline_j < 0])
     for sign in (1, -1):
         pairs, start_j = [pair for pair in ladder[::sign] if sign * pair.pair_id > 0], 0
         for pair in pairs:
@@ -232,13 +242,15 @@ def settle_gb_balancing(
     deviations_j = [0] * PERIOD_S
     for second, baseline_j in baseline.items():
         scheduled_j = list_scheduled_deviations(spans, second, baseline_j)
-        parts_j = [split_deviation(ladder, deviation_j) for deviation_j in scheduled_j]
+        parts_j = [split_deviation(ladder, baseline_j, deviation_j) for deviation_j in scheduled_j]
         for earlier, later in pairwise(parts_j):
             for pair_id in later:
                 change_j = later[pair_id] - earlier[pair_id]
                 (offers_j if change_j > 0 else bids_j)[pair_id] += change_j
         deviations_j[second] = scheduled_j[-1]
         volumes_j.update({pair_id: abs(part_j) for pair_id, part_j in parts_j[-1].items()})
+    unsubmitted = list_unsubmitted_pairs(ladder)
+    ladder = sorted(ladder + [pair for pair in unsubmitted if offers_j[pair.pair_id] or bids_j[pair.pair_id]])
     assessments, charge = assess_delivery(deviations_j, baseline, meters, GB_WINDOW_S), 0
     for sign in (1, -1):
         pairs = [pair for pair in ladder if sign * pair.pair_id > 0]

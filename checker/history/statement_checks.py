@@ -67,7 +67,7 @@ def check_statements(history: History, journal: Journal, report: Report) -> None
         market_entries = [
             entry
             for entry in journal.market_entries
-            if entry.period == period and entry.index <= (closing_index if entry.entry_type in (55, 56) else last_index)
+            if entry.period == period and entry.index <= (closing_index if entry.entry_type in (55, 108) else last_index)
         ]
         sealed_readings = [item for item in period_readings[period] if item.seal_number <= seal_number]
         readings = correct_readings(select_counted_readings(sealed_readings), market_entries)
@@ -109,8 +109,8 @@ def check_region(inputs: RegionInputs, region: Json, label: str, report: Report)
     differences = find_differences(totals, region)
     report.require_condition(not differences, "P3_WRONG_TOTAL", label, differences)
     parameters, accepted = inputs.ruleset["parameters"], [span for span in inputs.spans if span.is_accepted()]
-    imported, measured_w = select_baseline(inputs, accepted)
-    baseline = imported if measured_w is None else dict.fromkeys(range(PERIOD_S), measured_w) | imported
+    imported = select_imported_baseline(inputs, accepted)
+    baseline = select_measured_baseline(inputs, accepted, imported) | imported
     if inputs.ruleset["algorithm"] == GB_BALANCING:
         meters = create_meters(inputs, reference.GB_WINDOW_S)
         expected = reference.settle_gb_balancing(accepted, baseline, meters, *select_prices(inputs, accepted))
@@ -199,26 +199,45 @@ def create_meters(inputs: RegionInputs, window_s: int) -> list[reference.Meter]:
     candidates = {name: meter for name, meter in meters.items() if PERIOD_S - 1 in meter.enrolled_seconds}
     allowed_count = len(candidates) // 10
     for entry in inputs.market_entries:
-        starts_s = [start for start in range(0, PERIOD_S, window_s) if 1000 * (origin_s + start) >= entry.time_ms]
-        for (battery_id,) in entry.values if entry.entry_type == 56 and starts_s else []:
+        offset_ms = entry.time_ms - 1000 * origin_s
+        starts_s = [start for start in range(0, PERIOD_S, window_s) if offset_ms < 1000 * min(start + window_s, PERIOD_S)]
+        for battery_id, own_use_w in entry.values if entry.entry_type == 108 and starts_s else []:
             if allowed_count and battery_id in candidates:
-                candidates.pop(battery_id).offline_from_s = starts_s[0]
+                meter = candidates.pop(battery_id)
+                meter.offline_from_s, meter.own_use_w = starts_s[0], own_use_w
                 allowed_count -= 1
     return list(meters.values())
 
 
-def select_baseline(inputs: RegionInputs, accepted: list[reference.Span]) -> tuple[reference.Baseline, int | None]:
-    """Returns the imported baseline, and the watts of the measurement if the region has one."""
-    segments, measured_w = [], None
+def select_imported_baseline(inputs: RegionInputs, accepted: list[reference.Span]) -> reference.Baseline:
+    segments = []
     for entry in inputs.market_entries:
         values = [item[1:] for item in entry.values if item[0] == inputs.region_id]
         has_begun = entry.time_ms >= inputs.period * PERIOD_S * 1000
         is_fixed = bool(accepted) and entry.index >= accepted[0].instruction_index
         if values and entry.entry_type == 32 and not has_begun and not is_fixed:
             segments = values
-        if values and entry.entry_type == 55 and accepted and (not is_fixed or (not has_begun and measured_w is None)):
-            measured_w = values[-1][0]
-    return reference.expand_segments(segments), measured_w
+    return reference.expand_segments(segments)
+
+
+def select_measured_baseline(
+    inputs: RegionInputs, accepted: list[reference.Span], imported: reference.Baseline
+) -> reference.Baseline:
+    """Each instructed second takes the latest measurement. Any other second has that of the previous one."""
+    measurements = [
+        (offset_s, values[1])
+        for entry in inputs.market_entries
+        if entry.entry_type == 55 and (offset_s := entry.time_ms // 1000 - inputs.period * PERIOD_S) < PERIOD_S
+        for values in entry.values
+        if values[0] == inputs.region_id
+    ]
+    baseline: reference.Baseline = {}
+    for second in range(PERIOD_S if measurements else 0):
+        is_instructed = any(span.start_ms < 1000 * (second + 1) and span.end_ms > 1000 * second for span in accepted)
+        if is_instructed and second not in imported:
+            watts = [measurements[0][1], *(watts for offset_s, watts in measurements if offset_s <= second)][-1]
+            baseline |= dict.fromkeys(range(second if baseline else 0, PERIOD_S), watts)
+    return baseline
 
 
 def select_prices(inputs: RegionInputs, accepted: list[reference.Span]) -> tuple[list[reference.Pair], int]:

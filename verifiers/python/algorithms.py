@@ -205,10 +205,16 @@ def settle_gb_balancing(inputs: PeriodInputs, region: RegionInputs, metered_j: i
     return net_pence, {"gb_balancing": members | {name: str(value) for name, value in unbounded.items()}}
 
 
-def _split_deviation(ladder: list[Pair], deviation_j: int) -> dict[Pair, int]:
+def _list_unsubmitted_pairs(ladder: list[Pair]) -> list[Pair]:
+    """Return the pairs that gb-balancing/4 adds beyond each outermost pair that has a band."""
+    return [Pair(pair.pair_id + step, 0, 0, 0) for pair, step in ((ladder[0], -1), (ladder[-1], 1)) if pair.band_w]
+
+
+def _split_deviation(ladder: list[Pair], unsubmitted: list[Pair], baseline_j: int, deviation_j: int) -> dict[Pair, int]:
     """Return the signed part of a deviation from the baseline that lies in each pair's band."""
-    parts = dict.fromkeys(ladder, 0)
-    side = sorted((pair for pair in ladder if pair.pair_id * deviation_j > 0), key=lambda pair: abs(pair.pair_id))
+    parts = dict.fromkeys(ladder + unsubmitted, 0)
+    pairs = ladder + unsubmitted if baseline_j * deviation_j < 0 else ladder
+    side = sorted((pair for pair in pairs if pair.pair_id * deviation_j > 0), key=lambda pair: abs(pair.pair_id))
     for pair in side:
         parts[pair] = deviation_j if pair is side[-1] else max(-pair.band_w, min(pair.band_w, deviation_j))
         deviation_j -= parts[pair]
@@ -220,16 +226,12 @@ def _get_accepted_price(pair: Pair) -> int:
 
 
 def _allocate_non_delivery(
-    ladder: list[Pair], plan: RegionPlan, deliveries: dict[tuple[int, int], Delivery], system_price: int
+    in_force_j: dict[Pair, int], deliveries: dict[tuple[int, int], Delivery], system_price: int
 ) -> dict[Pair, int]:
-    """Return each pair's signed undelivered joules."""
-    in_force_j = dict.fromkeys(ladder, 0)
-    for deviation_j in plan.deviations.values():
-        for pair, joules in _split_deviation(ladder, deviation_j).items():
-            in_force_j[pair] += abs(joules)
+    """Return each pair's signed undelivered joules. `in_force_j` ascends by pair id."""
     non_delivered_j = {}
     for direction in (1, -1):
-        rates = {pair: direction * _get_accepted_price(pair) for pair in ladder if pair.pair_id * direction > 0}
+        rates = {pair: direction * _get_accepted_price(pair) for pair in in_force_j if pair.pair_id * direction > 0}
         windows = [delivery for (_, sign), delivery in deliveries.items() if sign == direction]
         instructed_j = sum(in_force_j[pair] for pair in rates)
         costly_j = sum(in_force_j[pair] for pair, rate in rates.items() if max(rate, direction * system_price) > 0)
@@ -245,21 +247,25 @@ def _allocate_non_delivery(
 def settle_ladder(
     inputs: PeriodInputs, region: RegionInputs, plan: RegionPlan, deliveries: dict[tuple[int, int], Delivery]
 ) -> tuple[int, JsonObject]:
-    """Settle a region under gb-balancing/3."""
+    """Settle a region from gb-balancing/3 on."""
     ladder, system_price = _get_ladder(region), get_system_price(inputs)
+    unsubmitted = _list_unsubmitted_pairs(ladder) if inputs.ruleset.has_own_use_rule else []
     baseline = [plan.baseline.get(second, 0) for second in range(inputs.period_seconds)]
-    offers_j, bids_j = dict.fromkeys(ladder, 0), dict.fromkeys(ladder, 0)
+    offers_j, bids_j, in_force_j = (dict.fromkeys(sorted(ladder + unsubmitted), 0) for _ in range(3))
     for second, old, new in _iterate_span_changes(region.schedule, baseline, inputs.start_s):
         if old != new and second in plan.baseline:
-            old_parts = _split_deviation(ladder, old - baseline[second])
-            for pair, joules in _split_deviation(ladder, new - baseline[second]).items():
+            old_parts = _split_deviation(ladder, unsubmitted, baseline[second], old - baseline[second])
+            for pair, joules in _split_deviation(ladder, unsubmitted, baseline[second], new - baseline[second]).items():
                 (offers_j if new > old else bids_j)[pair] += joules - old_parts[pair]
-    non_delivered_j = _allocate_non_delivery(ladder, plan, deliveries, system_price)
+    for second, deviation_j in plan.deviations.items():
+        for pair, joules in _split_deviation(ladder, unsubmitted, baseline[second], deviation_j).items():
+            in_force_j[pair] += abs(joules)
+    non_delivered_j = _allocate_non_delivery(in_force_j, deliveries, system_price)
 
     rounder = _AmountRounder(inputs)
     totals = dict.fromkeys(["offer_j", "bid_j", "offer_pence", "bid_pence"], 0)
     pairs: list[JsonObject] = []
-    for pair in ladder:
+    for pair in (pair for pair in in_force_j if pair in ladder or offers_j[pair] or bids_j[pair]):
         unbounded = {
             "offer_j": offers_j[pair],
             "bid_j": bids_j[pair],

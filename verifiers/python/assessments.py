@@ -3,10 +3,19 @@
 from array import array
 from collections import defaultdict
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from encoding import JsonObject, format_decimals
 from market import Market, RegionMarket
-from profiles import compute_baseline, compute_imported_baseline, integrate_seconds, iterate_span, subtract_baseline
+from profiles import (
+    compute_imported_baseline,
+    expand_measurements,
+    integrate_seconds,
+    iterate_span,
+    round_up,
+    select_measurements,
+    subtract_baseline,
+)
 from registry import METER_STEP_J, Battery, Registry
 from schedules import NOT_DISPLACED, RegionSchedule
 
@@ -24,6 +33,11 @@ class Delivery:
     capped_j: int = 0
 
 
+class OfflineBattery(NamedTuple):
+    first_window: int
+    own_use_w: int
+
+
 def _get_window_seconds(registry: Registry) -> int:
     return registry.get_ruleset().parameters.get("assessment_window_s", 60)
 
@@ -35,7 +49,17 @@ class RegionPlan:
         period_seconds = registry.genesis.period_seconds
         start_s = registry.period * period_seconds
         start_ms, end_ms = 1000 * start_s, 1000 * (start_s + period_seconds)
-        self.baseline = compute_baseline(market, period_seconds)
+        imported = compute_imported_baseline(market, period_seconds)
+        measured_seconds = set(range(period_seconds)) - imported.keys()
+        if registry.get_ruleset().has_own_use_rule:
+            measured_seconds &= {
+                second
+                for span, _ in schedule.accepted_spans
+                for second in range(max(span.start_ms // 1000 - start_s, 0), min(round_up(span.end_ms, start_s), period_seconds))
+            }
+        self.imported_second_count = len(imported)
+        self.measurements = select_measurements(market, sorted(measured_seconds))
+        self.baseline = expand_measurements(self.measurements, period_seconds) | imported
         self.deviations: defaultdict[int, int] = defaultdict(int)
         instructed_seconds: set[int] = set()
         for span in (span for span, index in schedule.accepted_spans if index == NOT_DISPLACED):
@@ -72,24 +96,27 @@ class AssessmentSums:
         return sums
 
 
-def find_offline_batteries(registry: Registry, market: Market) -> dict[int, int]:
-    """Return, by battery index, the first window in which a battery counts as offline."""
+def find_offline_batteries(registry: Registry, market: Market) -> dict[int, OfflineBattery]:
+    """Return the batteries that count as offline, by battery index."""
     period_seconds, window_s = registry.genesis.period_seconds, _get_window_seconds(registry)
     start_s = registry.period * period_seconds
     battery_counts: defaultdict[int, int] = defaultdict(int)
     for battery in registry.batteries:
         battery_counts[battery.region_index] += battery.is_enrolled(start_s + period_seconds - 1)
     allowances = {region: count // 10 for region, count in battery_counts.items()}
-    first_windows: dict[int, int] = {}
-    for time_ms, battery_indexes in market.offline_lists:
-        window = max(0, -((1000 * start_s - time_ms) // (1000 * window_s)))
-        for index in battery_indexes if window * window_s < period_seconds else []:
-            if 0 <= index < len(registry.batteries) and index not in first_windows:
+    offline: dict[int, OfflineBattery] = {}
+    for time_ms, listed in market.offline_lists:
+        offset_ms = max(0, time_ms - 1000 * start_s)
+        window, remainder_ms = divmod(offset_ms, 1000 * window_s)
+        if remainder_ms and not registry.get_ruleset().has_own_use_rule:
+            window += 1
+        for index, own_use_w in listed if max(1000 * window * window_s, offset_ms) < 1000 * period_seconds else []:
+            if 0 <= index < len(registry.batteries) and index not in offline:
                 battery = registry.batteries[index]
                 if battery.is_enrolled(start_s + period_seconds - 1) and allowances[battery.region_index]:
                     allowances[battery.region_index] -= 1
-                    first_windows[index] = window
-    return first_windows
+                    offline[index] = OfflineBattery(window, own_use_w)
+    return offline
 
 
 def _compute_peak_joules(battery: Battery, start_s: int, end_s: int) -> dict[int, int]:
@@ -100,7 +127,11 @@ def _compute_peak_joules(battery: Battery, start_s: int, end_s: int) -> dict[int
 
 
 def compute_deliveries(
-    registry: Registry, plan: RegionPlan, battery_indexes: list[int], sums: AssessmentSums, offline: dict[int, int]
+    registry: Registry,
+    plan: RegionPlan,
+    battery_indexes: list[int],
+    sums: AssessmentSums,
+    offline: dict[int, OfflineBattery],
 ) -> dict[AssessmentKey, Delivery]:
     """Assess one region, whose batteries have the `battery_indexes`."""
     start_s = registry.period * registry.genesis.period_seconds
@@ -126,32 +157,40 @@ def compute_deliveries(
                 continue
             upper_j = expected_count * peak_j[direction] + METER_STEP_J
             lower_j = -expected_count * peak_j[-direction] - METER_STEP_J
-            if index in offline and offline[index] <= window:
-                lower_j = max(lower_j, min(0, baseline_j // len(enrolled)))
             energy_j, missing_count = direction * energies[index], expected_count - counts[index]
-            delivery.min_j += max(lower_j, min(upper_j, energy_j - missing_count * (peak_j[-direction] + METER_STEP_J)))
-            delivery.max_j += max(lower_j, min(upper_j, energy_j + missing_count * (peak_j[direction] + METER_STEP_J)))
+            min_j = energy_j - missing_count * (peak_j[-direction] + METER_STEP_J)
+            max_j = energy_j + missing_count * (peak_j[direction] + METER_STEP_J)
+            if index in offline and offline[index].first_window <= window:
+                if not registry.get_ruleset().has_own_use_rule:
+                    lower_j = max(lower_j, min(0, baseline_j // len(enrolled)))
+                elif missing_count:
+                    own_use_w = max(-peak_j[-direction], min(peak_j[direction], direction * offline[index].own_use_w))
+                    assumed_j = (energy_j + missing_count * own_use_w, expected_count * own_use_w)
+                    min_j, max_j = max(min_j, min(assumed_j)), min(max_j, max(assumed_j))
+            delivery.min_j += max(lower_j, min(upper_j, min_j))
+            delivery.max_j += max(lower_j, min(upper_j, max_j))
             delivery.missing_count += missing_count
             delivery.capped_j += max(0, energy_j - upper_j)
     return deliveries
 
 
-def format_assessment(
-    plan: RegionPlan, market: RegionMarket, period_seconds: int, deliveries: list[Delivery], offline_count: int
-) -> JsonObject:
-    imported_count = len(compute_imported_baseline(market, period_seconds))
+def format_assessment(plan: RegionPlan, start_s: int, deliveries: list[Delivery], offline_count: int) -> JsonObject:
     members: JsonObject = {
-        "seconds_with_imported_baseline": imported_count,
+        "seconds_with_imported_baseline": plan.imported_second_count,
         "seconds_without_baseline": plan.uncovered_second_count,
         "offline_batteries": offline_count,
         "instructed_j": str(sum(abs(joules) for joules in plan.deviations.values())),
         "delivered_j": str(sum(delivery.min_j for delivery in deliveries)),
         **format_decimals(
-            baseline_j=sum(compute_baseline(market, period_seconds).values()),
+            baseline_j=sum(plan.baseline.values()),
             capped_j=sum(delivery.capped_j for delivery in deliveries),
             readings_missing=sum(delivery.missing_count for delivery in deliveries),
         ),
     }
-    if market.measurement and imported_count < period_seconds:
-        members["measured_baseline"] = format_decimals(**market.measurement._asdict())
+    for offset, measurement in plan.measurements.items():
+        if "measured_baseline" in members:
+            change = format_decimals(from_s=start_s + offset, **measurement._asdict())
+            members.setdefault("baseline_changes", []).append(change)
+        else:
+            members["measured_baseline"] = format_decimals(**measurement._asdict())
     return members

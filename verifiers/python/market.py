@@ -9,6 +9,7 @@ from encoding import RecordReader, check_range
 from entries import MAX_S, Entry, EntryType
 from errors import require, require_equal
 from meter_corrections import MeterCorrection, read_correction
+from registry import Ruleset
 from schedules import NOT_FIXED, RegionSchedule
 
 MAX_W = 10**12
@@ -42,7 +43,8 @@ def create_ladder(offer_price: int, bid_price: int) -> list[Pair]:
 @dataclass
 class RegionMarket:
     segments: list[BaselineSegment] = field(default_factory=list)
-    measurement: Measurement | None = None
+    measurements: list[tuple[int, Measurement]] = field(default_factory=list)
+    """In journal order, each with the offset of the second in which it was journaled, or 0."""
     ladder: list[Pair] | None = None
 
 
@@ -86,17 +88,17 @@ class Market:
     """The baselines, prices and offline batteries of the period that starts at `start_s`."""
 
     def __init__(
-        self, start_s: int, period_seconds: int, has_baseline_rule: bool, schedules: defaultdict[int, RegionSchedule]
+        self, start_s: int, period_seconds: int, ruleset: Ruleset, schedules: defaultdict[int, RegionSchedule]
     ) -> None:
         self._period_seconds = period_seconds
-        self._start_s, self._has_baseline_rule, self._schedules = start_s, has_baseline_rule, schedules
+        self._start_s, self._ruleset, self._schedules = start_s, ruleset, schedules
         self.regions: defaultdict[int, RegionMarket] = defaultdict(RegionMarket)
         self.is_closed = False
         """Whether the entries of revision 0 have been applied."""
         self.meter_corrections: list[MeterCorrection] = []
         self.system_price: int | None = None
-        self.offline_lists: list[tuple[int, list[int]]] = []
-        """The time_ms and the battery indexes of each entry."""
+        self.offline_lists: list[tuple[int, list[tuple[int, int]]]] = []
+        """The time_ms of each entry, and the index and own use of each of its batteries."""
 
     def apply_entry(self, entry: Entry) -> None:
         reader, header = RecordReader(entry.payload), entry.header
@@ -112,18 +114,18 @@ class Market:
                 self._replace_segments([item for item in segments if header.index < self._get_fixing_index(item[0])])
         elif header.entry_type == EntryType.MEASURED_BASELINE:
             for region, measurement in reader.read_list(lambda: _read_measurement(reader)):
-                fixing_index = self._get_fixing_index(region)
-                is_first = self.regions[region].measurement is None and precedes_period
-                is_timely = fixing_index != NOT_FIXED and (header.index < fixing_index or is_first)
-                if self._has_baseline_rule and is_timely and not self.is_closed:
-                    self.regions[region].measurement = measurement
-        elif header.entry_type == EntryType.OFFLINE_BATTERIES:
+                if self._ruleset.has_baseline_rule and not self.is_closed:
+                    self._add_measurement(entry, region, measurement)
+        elif header.entry_type in (EntryType.OFFLINE_BATTERIES, EntryType.OFFLINE_BATTERIES_WITH_OWN_USE):
             battery_indexes = reader.read_list(reader.read_i32)
+            has_own_use = header.entry_type == EntryType.OFFLINE_BATTERIES_WITH_OWN_USE
+            own_use_w = (reader.read_list(reader.read_i32) if has_own_use else []) or [0] * len(battery_indexes)
+            require_equal("count of own_use_w", len(own_use_w), len(battery_indexes))
             if not self.is_closed:
-                self.offline_lists.append((header.time_ms, battery_indexes))
+                self.offline_lists.append((header.time_ms, list(zip(battery_indexes, own_use_w))))
         elif header.entry_type == EntryType.METER_CORRECTION:
             correction = read_correction(caller, reader, entry.payload)
-            if self._has_baseline_rule:
+            if self._ruleset.has_baseline_rule:
                 self.meter_corrections.append(correction)
         elif header.entry_type == EntryType.SYSTEM_PRICE:
             self.system_price = reader.read_i64()
@@ -136,6 +138,15 @@ class Market:
                     self.regions[region].ladder = ladder
         reader.require_end()
 
+    def _add_measurement(self, entry: Entry, region: int, measurement: Measurement) -> None:
+        offset, fixing_index = entry.header.time_ms // 1000 - self._start_s, self._get_fixing_index(region)
+        measurements = self.regions[region].measurements
+        if self._ruleset.has_own_use_rule:
+            if offset < self._period_seconds:
+                measurements.append((max(0, offset), measurement))
+        elif fixing_index != NOT_FIXED and (entry.header.index < fixing_index or (offset < 0 and not measurements)):
+            measurements[:] = [(0, measurement)]
+
     def _get_fixing_index(self, region: int) -> int:
         return self._schedules[region].fixing_index
 
@@ -143,6 +154,6 @@ class Market:
         for region, _ in segments:
             self.regions[region].segments.clear()
         for region, segment in segments:
-            if self._has_baseline_rule:
+            if self._ruleset.has_baseline_rule:
                 check_range("a baseline's watts", max(segment.start_w, segment.end_w, key=abs), -MAX_W, MAX_W)
             self.regions[region].segments.append(segment)

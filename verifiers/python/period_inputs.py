@@ -60,7 +60,7 @@ class PeriodInputs:
         self.period_seconds = registry.genesis.period_seconds
         self.start_s = registry.period * self.period_seconds
         self._schedules = build_schedules(closing_state, registry)
-        self.market = Market(self.start_s, self.period_seconds, self.ruleset.has_baseline_rule, self._schedules)
+        self.market = Market(self.start_s, self.period_seconds, self.ruleset, self._schedules)
         self.corrections = MeterCorrections([], registry)
         self._clear_readings()
 

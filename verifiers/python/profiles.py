@@ -1,9 +1,9 @@
 """The energy of instructions and baselines in each second of a period: docs/spec/algorithms.md."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
-from market import RegionMarket
+from market import Measurement, RegionMarket
 from spans import Span
 
 
@@ -59,14 +59,29 @@ def compute_imported_baseline(market: RegionMarket, period_seconds: int) -> dict
     return dict(item for segment in market.segments for item in _iterate_segment(range(period_seconds), *segment))
 
 
-def compute_baseline(market: RegionMarket, period_seconds: int) -> dict[int, int]:
-    """Return the joules by second offset, for the seconds that have a baseline."""
-    measured = dict.fromkeys(range(period_seconds), market.measurement.power_w) if market.measurement else {}
-    return measured | compute_imported_baseline(market, period_seconds)
+def select_measurements(market: RegionMarket, seconds: Iterable[int]) -> dict[int, Measurement]:
+    """Return the measurements that the ascending `seconds` use, each by the offset from which it applies."""
+    selected: dict[int, Measurement] = {}
+    previous = None
+    for second in seconds if market.measurements else []:
+        started = (measurement for offset, measurement in reversed(market.measurements) if offset <= second)
+        if (current := next(started, market.measurements[0][1])) != previous:
+            selected[second] = previous = current
+    return selected
+
+
+def expand_measurements(measurements: dict[int, Measurement], period_seconds: int) -> dict[int, int]:
+    """Return the joules by second offset. The first measurement also covers the seconds before it."""
+    bounds = [0, *list(measurements)[1:], period_seconds]
+    return {
+        second: measurement.power_w
+        for measurement, (start, end) in zip(measurements.values(), pairwise(bounds))
+        for second in range(start, end)
+    }
 
 
 def subtract_baseline(instruction: Span, start_ms: int, end_ms: int, baseline: dict[int, int]) -> dict[int, int]:
-    """Return the instructed joules of pay-as-instructed/4, for the seconds that have a baseline."""
+    """Return the instructed joules from pay-as-instructed/4 on, for the seconds that have a baseline."""
     deviations = {}
     for second, joules in integrate_seconds(instruction, start_ms, end_ms).items():
         if second in baseline:

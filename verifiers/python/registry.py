@@ -17,7 +17,7 @@ from errors import VerificationError, format_value, require, require_equal
 
 PAY_AS_INSTRUCTED = "pay-as-instructed"
 GB_BALANCING = "gb-balancing"
-NEWEST_VERSIONS = {PAY_AS_INSTRUCTED: 4, GB_BALANCING: 3}
+NEWEST_VERSIONS = {PAY_AS_INSTRUCTED: 5, GB_BALANCING: 4}
 METER_STEP_J = 36_000
 PARAMETER_RANGES = {
     PAY_AS_INSTRUCTED: {
@@ -53,6 +53,10 @@ class Ruleset:
     @property
     def has_baseline_rule(self) -> bool:
         return self.version_number >= (3 if self.is_gb_balancing else 4)
+
+    @property
+    def has_own_use_rule(self) -> bool:
+        return self.version_number >= (4 if self.is_gb_balancing else 5)
 
 
 def parse_ruleset(content: bytes, period_seconds: int) -> Ruleset:

@@ -126,7 +126,7 @@ def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
         if plan:
             offline_count = len(offline.keys() & indexes)
             details["assessment"] = format_assessment(
-                plan, region.market, inputs.period_seconds, list(deliveries.values()), offline_count
+                plan, inputs.start_s, list(deliveries.values()), offline_count
             )
         decimals = format_decimals(
             readings_counted=sum(totals.reading_counts[index] for index in indexes),

@@ -211,7 +211,10 @@ type Assessment = Record<"instructed_j" | "delivered_j" | "readings_missing", st
   Record<
     "seconds_with_imported_baseline" | "seconds_without_baseline" | "offline_batteries",
     number
-  > & { measured_baseline?: Record<"power_w" | "start_s", string> };
+  > & {
+    measured_baseline?: Record<"power_w" | "start_s", string>;
+    baseline_changes?: Record<"power_w" | "from_s", string>[];
+  };
 
 type GbVolumes = Record<`${"offer" | "bid"}_${"price" | "j" | "pence"}`, string> & {
   pair_id?: number;

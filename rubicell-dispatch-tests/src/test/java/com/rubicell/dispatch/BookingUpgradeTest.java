@@ -84,7 +84,7 @@ class BookingUpgradeTest {
     fixture.runUntil(31);
     long firstPeriod = Simulation.START_TIME_MILLIS / 1000 / DispatchFixture.PERIOD_SECONDS;
     assertEquals(
-        List.of("1 pay-as-instructed/2", "4 pay-as-instructed/4"),
+        List.of("1 pay-as-instructed/2", "4 pay-as-instructed/5"),
         cluster
             .runQuery(new DispatchRequest.ListRulesets(), DispatchReply.Rulesets.class)
             .rulesets()

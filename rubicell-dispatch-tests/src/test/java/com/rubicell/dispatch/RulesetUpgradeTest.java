@@ -34,8 +34,18 @@ class RulesetUpgradeTest {
     upgradeReplicas();
 
     assertEquals(3, listRulesets().size());
-    assertLastRuleset(FIRST_PERIOD + 5, new Ruleset.PayAsInstructed(4, 5, 300, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 5, new Ruleset.PayAsInstructed(5, 5, 300, 77, 9));
     bookings.assertNorthPowerAt(4 * PERIOD_SECONDS + 3, 1_000);
+  }
+
+  @Test
+  void replacesTheFirstVersionWithABaseline() {
+    publishRuleset(FIRST_PERIOD + 1, CUSTOM_RULESET.withVersion(4));
+    bookings.runUntil(PERIOD_SECONDS + 1);
+
+    upgradeReplicas();
+
+    assertLastRuleset(FIRST_PERIOD + 2, CUSTOM_RULESET.withVersion(5));
   }
 
   @Test
@@ -64,7 +74,7 @@ class RulesetUpgradeTest {
 
     bookings.runUntil(2 * PERIOD_SECONDS + 1);
 
-    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.PayAsInstructed(4, 5, 300, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.PayAsInstructed(5, 5, 300, 77, 9));
   }
 
   @Test
@@ -78,7 +88,7 @@ class RulesetUpgradeTest {
     assertLastRuleset(FIRST_PERIOD + 1, CUSTOM_RULESET);
     bookings.runUntil(PERIOD_SECONDS + 1);
     assertEquals(3, listRulesets().size());
-    assertLastRuleset(FIRST_PERIOD + 2, new Ruleset.PayAsInstructed(4, 5, 300, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 2, new Ruleset.PayAsInstructed(5, 5, 300, 77, 9));
   }
 
   @Test
@@ -110,7 +120,7 @@ class RulesetUpgradeTest {
     publishRuleset(FIRST_PERIOD + 2, new Ruleset.GbBalancing(2, 77, 9));
     bookings.runUntil(2 * PERIOD_SECONDS + 1);
 
-    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.GbBalancing(3, 77, 9));
+    assertLastRuleset(FIRST_PERIOD + 3, new Ruleset.GbBalancing(4, 77, 9));
   }
 
   @Test

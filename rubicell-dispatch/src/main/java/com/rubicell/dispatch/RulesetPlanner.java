@@ -107,7 +107,7 @@ final class RulesetPlanner {
     return timeline
         .findRuleset(period)
         .filter(_ -> defaultAlgorithmVersion == Ruleset.LATEST_ALGORITHM_VERSION)
-        .filter(ruleset -> !ruleset.hasBaselineRule())
+        .filter(ruleset -> !ruleset.hasOwnUseRule())
         .map(
             ruleset -> ruleset.upgradeToNewestVersion((int) (state.getPeriodStartMillis(1) / 1000)))
         .filter(

@@ -36,9 +36,9 @@ public sealed interface Ruleset {
       implements Ruleset {
     public static final String NAME = "pay-as-instructed";
 
-    public static final int NEWEST_VERSION = 4;
+    public static final int NEWEST_VERSION = 5;
 
-    /** Bounds the sums that version 4 keeps for each battery. */
+    /** Bounds the sums that the baseline rule keeps for each battery. */
     static final int MAX_WINDOWS_PER_PERIOD = 60;
 
     /** Waives every shortfall, so that an idle fleet is paid in full. */
@@ -61,7 +61,7 @@ public sealed interface Ruleset {
   record GbBalancing(int algorithmVersion, long provisionalSystemPrice, int attributionGraceS)
       implements Ruleset {
     public static final String NAME = "gb-balancing";
-    public static final int NEWEST_VERSION = 3;
+    public static final int NEWEST_VERSION = 4;
 
     public GbBalancing {
       requireRange("algorithmVersion", algorithmVersion, 1, NEWEST_VERSION);
@@ -87,6 +87,14 @@ public sealed interface Ruleset {
    */
   default boolean hasBaselineRule() {
     return algorithmVersion() >= (this instanceof PayAsInstructed ? 4 : 3);
+  }
+
+  /**
+   * Returns whether the baseline rule takes the latest measurement before each second, and assumes
+   * an offline battery's own use in place of its missing readings.
+   */
+  default boolean hasOwnUseRule() {
+    return algorithmVersion() >= (this instanceof PayAsInstructed ? 5 : 4);
   }
 
   default Ruleset withVersion(int version) {
@@ -252,7 +260,8 @@ public sealed interface Ruleset {
       case PayAsInstructed.NAME + "/1",
           PayAsInstructed.NAME + "/2",
           PayAsInstructed.NAME + "/3",
-          PayAsInstructed.NAME + "/4" -> {
+          PayAsInstructed.NAME + "/4",
+          PayAsInstructed.NAME + "/5" -> {
         checkMembers(
             "parameters",
             parameters,
@@ -268,7 +277,7 @@ public sealed interface Ruleset {
             getLong(parameters, "non_delivery_price"),
             getInt(parameters, "attribution_grace_s"));
       }
-      case GbBalancing.NAME + "/1", GbBalancing.NAME + "/2", GbBalancing.NAME + "/3" -> {
+      case GbBalancing.NAME + "/1", GbBalancing.NAME + "/2", GbBalancing.NAME + "/3", GbBalancing.NAME + "/4" -> {
         checkMembers(
             "parameters", parameters, List.of("attribution_grace_s", "provisional_system_price"));
         yield new GbBalancing(
@@ -280,7 +289,7 @@ public sealed interface Ruleset {
           throw new IllegalArgumentException(
               String.format(
                   Locale.ROOT,
-                  "algorithm must be %s/4, %s/3 or an earlier version of either, but was %s",
+                  "algorithm must be %s/5, %s/4 or an earlier version of either, but was %s",
                   PayAsInstructed.NAME,
                   GbBalancing.NAME,
                   document.path("algorithm")));

@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
  */
 final class SpanTracker {
   private static final Pattern SPAN_ALGORITHM =
-      Pattern.compile("\\{\"algorithm\":\"(gb-balancing/[23]|pay-as-instructed/[234])\"");
+      Pattern.compile("\\{\"algorithm\":\"(gb-balancing/[2-4]|pay-as-instructed/[2-5])\"");
 
   private final NavigableMap<Long, SpanRuleset> rulesetByPeriod = new TreeMap<>();
   private final OpenSpans openSpans = new OpenSpans();

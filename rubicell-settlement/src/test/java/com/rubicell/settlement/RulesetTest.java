@@ -36,7 +36,7 @@ class RulesetTest {
       :200|:200,"tolerance_bp":0|Duplicate field 'tolerance_bp'
       tolerance_bp|tolerance|non_delivery_price, tolerance]
       :30|:121|attribution_grace_s must be from 0 to 120
-      /1|/5|but was "pay-as-instructed/5"
+      /1|/6|but was "pay-as-instructed/6"
       }}|}|malformed JSON
       """)
   void namesTheInvalidMember(String original, String replacement, String expectedMessagePart) {

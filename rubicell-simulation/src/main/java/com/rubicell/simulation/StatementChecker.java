@@ -31,7 +31,7 @@ import org.apache.commons.io.file.PathUtils;
 final class StatementChecker {
   /** Under the other algorithms, the first reading in a batch counts even if it is early. */
   private static final Set<String> RANKING_ALGORITHMS =
-      Set.of("pay-as-instructed/4", "gb-balancing/3");
+      Set.of("pay-as-instructed/4", "pay-as-instructed/5", "gb-balancing/3", "gb-balancing/4");
 
   private record Totals(long readingCount, long joules) {
     static final Totals ZERO = new Totals(0, 0);

@@ -47,7 +47,9 @@ class SimulationRunTest {
             "bundles verified: pay-as-instructed/2",
             "bundles verified: pay-as-instructed/3",
             "bundles verified: pay-as-instructed/4",
-            "bundles verified: gb-balancing/3")) {
+            "bundles verified: pay-as-instructed/5",
+            "bundles verified: gb-balancing/3",
+            "bundles verified: gb-balancing/4")) {
       assertTrue(totals.getCounts().containsKey(name), "no seed exercised " + name);
     }
   }

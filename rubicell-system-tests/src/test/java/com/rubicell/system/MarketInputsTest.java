@@ -32,7 +32,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * An administrator moves one running cluster from the default ruleset to {@code gb-balancing/3}.
+ * An administrator moves one running cluster from the default ruleset to {@code gb-balancing/4}.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MarketInputsTest {
@@ -62,14 +62,14 @@ class MarketInputsTest {
   void aPendingRulesetIsShownAndCanBeWithdrawn() throws Exception {
     assertContains(
         "for these regions: north",
-        publishRuleset(new Ruleset.GbBalancing(3, 0, 30)).standardError());
+        publishRuleset(new Ruleset.GbBalancing(4, 0, 30)).standardError());
     fixture.importPrices(getCurrentPeriod(), "12000", "north");
 
     Instant mistakeStart = getPeriodStart(getCurrentPeriod() + 300);
-    publishRuleset(new Ruleset.GbBalancing(3, 999, 30), "--from=" + mistakeStart).requireSuccess();
+    publishRuleset(new Ruleset.GbBalancing(4, 999, 30), "--from=" + mistakeStart).requireSuccess();
     assertContains(
         "Pending from " + mistakeStart,
-        publishRuleset(new Ruleset.GbBalancing(3, 0, 30)).requireSuccess());
+        publishRuleset(new Ruleset.GbBalancing(4, 0, 30)).requireSuccess());
     assertContains(mistakeStart + " (pending)", runCommand("ruleset", "list"));
 
     runCommand("ruleset", "withdraw", "--from=" + mistakeStart);
@@ -82,8 +82,8 @@ class MarketInputsTest {
   @Order(2)
   void aRegionWithoutPricesAcceptsOnlyACease() throws Exception {
     TestCluster.waitUntil(
-        "gb-balancing/3 is in force",
-        () -> fetchValues(0).path("algorithm").asText().equals("gb-balancing/3"));
+        "gb-balancing/4 is in force",
+        () -> fetchValues(0).path("algorithm").asText().equals("gb-balancing/4"));
     Path fleetFile =
         Files.writeString(
             directory.resolve("south.csv"),

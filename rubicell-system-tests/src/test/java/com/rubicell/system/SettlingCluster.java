@@ -214,20 +214,20 @@ final class SettlingCluster implements AutoCloseable {
   }
 
   /**
-   * Imports an offer price of 9,000 GBP and a bid price of 0, and waits for {@code gb-balancing/3}.
+   * Imports an offer price of 9,000 GBP and a bid price of 0, and waits for {@code gb-balancing/4}.
    */
   void startGbBalancing(String... regionIds) throws Exception {
     importPrices(Instant.now().getEpochSecond() / PERIOD_SECONDS, "9000", regionIds);
     postAsAdministrator(
-        "/v1/rulesets", "application/json", new Ruleset.GbBalancing(3, 0, 30).toCanonicalJson());
+        "/v1/rulesets", "application/json", new Ruleset.GbBalancing(4, 0, 30).toCanonicalJson());
     TestCluster.waitUntil(
-        "gb-balancing/3 is in force",
+        "gb-balancing/4 is in force",
         () ->
             apiClient
                 .getJson("/v1/regions/north/market-inputs")
                 .at("/periods/0/algorithm")
                 .asText()
-                .equals("gb-balancing/3"));
+                .equals("gb-balancing/4"));
   }
 
   private JsonNode postAsAdministrator(String path, String contentType, byte[] body)

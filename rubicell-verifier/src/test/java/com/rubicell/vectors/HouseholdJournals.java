@@ -1,4 +1,5 @@
 package com.rubicell.vectors;
+import java.util.Set;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 
 /**
  * One seeded period of one region under the baseline rule, with a reading from every battery in
- * every second. Odd seeds have {@code pay-as-instructed/4}, and even ones {@code gb-balancing/3}.
+ * every second. Odd seeds have {@code pay-as-instructed}, and even ones {@code gb-balancing}.
  * Prices have either sign, and are high enough that a few joules are a penny.
  */
 public final class HouseholdJournals {
@@ -40,6 +41,8 @@ public final class HouseholdJournals {
 
   private final Random random;
   private final SyntheticJournals journals;
+  private final boolean hasOwnUseRule;
+  private final Set<Integer> punctualBatteries = new HashSet<>();
   private final int batteryCount;
   private final long baselineWatts;
   private final long[] levelBySecond = new long[PERIOD_SECONDS];
@@ -55,7 +58,10 @@ public final class HouseholdJournals {
   /** When the readings are journaled. */
   public enum Arrival {
     BEFORE_SEAL,
-    /** Each of several corrections adds one reading, one second, or one battery's outage. */
+    /**
+     * Each of several corrections adds one reading, one second, or one battery's outage. Under the
+     * own-use rule, the readings of offline batteries are never late.
+     */
     IN_CORRECTIONS,
     /** Likewise, with some early batches, and with meter corrections before some of the seals. */
     WITH_METER_CORRECTIONS,
@@ -65,13 +71,14 @@ public final class HouseholdJournals {
 
   private record Reading(int battery, int second, int joules) {}
 
-  private HouseholdJournals(long seed, Consumer<Entry> consumer) {
+  private HouseholdJournals(long seed, boolean hasOwnUseRule, Consumer<Entry> consumer) {
+    this.hasOwnUseRule = hasOwnUseRule;
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     Ruleset ruleset =
         seed % 2 == 0
-            ? new Ruleset.GbBalancing(3, drawPrice(), 30)
+            ? new Ruleset.GbBalancing(hasOwnUseRule ? 4 : 3, drawPrice(), 30)
             : new Ruleset.PayAsInstructed(
-                4,
+                hasOwnUseRule ? 5 : 4,
                 selectValue(2, 20, 60, 120),
                 selectValue(0, 200),
                 selectValue(0, 1) * Math.abs(drawPrice()),
@@ -91,14 +98,14 @@ public final class HouseholdJournals {
   }
 
   public static void writeJournals(
-      long seed, Output output, Arrival arrival, Consumer<Entry> consumer) {
-    var writer = new HouseholdJournals(seed, consumer);
-    writer.writeMarketEntries(output);
+      long seed, boolean hasOwnUseRule, Output output, Arrival arrival, Consumer<Entry> consumer) {
+    var writer = new HouseholdJournals(seed, hasOwnUseRule, consumer);
+    writer.writeMarketEntries(output, arrival);
     writer.writeInstructions(output);
     writer.writeReadings(writer.createReadings(output), arrival);
   }
 
-  private void writeMarketEntries(Output output) {
+  private void writeMarketEntries(Output output, Arrival arrival) {
     long startSecond = START_MILLIS / 1000;
     int importedSeconds = selectValue(0, 50, PERIOD_SECONDS);
     journals.appendEntry(
@@ -120,8 +127,12 @@ public final class HouseholdJournals {
     journals.appendEntry(
         new BidOfferLadders(CALLER, PERIOD, List.of(new BidOfferLadders.RegionLadder(0, pairs))));
     if (output == Output.NEAR_LEVEL) {
-      journals.appendEntry(
-          new OfflineBatteries(CALLER, PERIOD, random.ints(2, 0, batteryCount).toArray()));
+      int[] batteries = random.ints(2, 0, batteryCount).toArray();
+      int[] ownUseWatts = random.ints(hasOwnUseRule ? 2 : 0, -6000, 6000).toArray();
+      journals.appendEntry(new OfflineBatteries(CALLER, PERIOD, batteries, ownUseWatts));
+      if (hasOwnUseRule && arrival == Arrival.IN_CORRECTIONS && batteryCount > 2) {
+        IntStream.of(batteries).forEach(punctualBatteries::add);
+      }
     }
   }
 
@@ -193,6 +204,7 @@ public final class HouseholdJournals {
       int secondCount = selectValue(0, 1, 1, 5, 30);
       List<Reading> late =
           readings.stream()
+              .filter(reading -> !punctualBatteries.contains(reading.battery()))
               .filter(
                   reading ->
                       secondCount == 0

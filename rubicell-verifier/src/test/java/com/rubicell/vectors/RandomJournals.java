@@ -61,7 +61,7 @@ public final class RandomJournals {
   private final List<Long> instructionIndexes = new ArrayList<>(List.of(0L));
   private final boolean prefersGbBalancing;
 
-  /** A version of {@code pay-as-instructed}. With 4, {@code gb-balancing} has version 3. */
+  /** A version of {@code pay-as-instructed}. From 4 on, {@code gb-balancing} has one less. */
   private final int lastAlgorithmVersion;
 
   private RulesetTimeline rulesets = new RulesetTimeline();
@@ -109,6 +109,11 @@ public final class RandomJournals {
    */
   public static void writeBaselineJournals(long seed, Consumer<Entry> consumer) {
     new RandomJournals(seed, 4, 4, consumer).writeRanges();
+  }
+
+  /** Like {@link #writeBaselineJournals}, under {@code pay-as-instructed/5} or {@code gb-balancing/4}. */
+  public static void writeOwnUseJournals(long seed, Consumer<Entry> consumer) {
+    new RandomJournals(seed, 5, 5, consumer).writeRanges();
   }
 
   /**
@@ -224,14 +229,18 @@ public final class RandomJournals {
                   "i-" + instructionIndexes.size(), drawRegion(), 0, 1, 0));
       case 38, 39, 40, 41 -> writeMeasuredBaseline(getCurrentPeriod() + random.nextInt(2));
       case 42, 43 -> writeLadder(futurePeriod - 1);
-      case 44, 45 ->
-          journals.appendEntry(
-              new OfflineBatteries(
-                  CALLER,
-                  futurePeriod - 1,
-                  random.ints(4, -1, shardByBattery.size() + 1).toArray()));
+      case 44, 45 -> writeOfflineBatteries(futurePeriod - 1);
       default -> writeReadings();
     }
+  }
+
+  private void writeOfflineBatteries(long period) {
+    int[] batteries = random.ints(4, -1, shardByBattery.size() + 1).toArray();
+    int[] ownUseWatts =
+        IntStream.range(0, lastAlgorithmVersion < 5 ? 0 : batteries.length)
+            .map(_ -> (int) (drawWatts() / 3))
+            .toArray();
+    journals.appendEntry(new OfflineBatteries(CALLER, period, batteries, ownUseWatts));
   }
 
   private void writeMeasuredBaseline(long period) {
@@ -323,8 +332,8 @@ public final class RandomJournals {
 
   private Ruleset createRuleset(int algorithmVersion) {
     int graceSeconds = selectValue(List.of(0, 1, 30, Ruleset.MAX_ATTRIBUTION_GRACE_SECONDS));
-    if (algorithmVersion == 4 && prefersGbBalancing) {
-      return new Ruleset.GbBalancing(3, drawPrice(), graceSeconds);
+    if (algorithmVersion >= 4 && prefersGbBalancing) {
+      return new Ruleset.GbBalancing(algorithmVersion - 1, drawPrice(), graceSeconds);
     }
     return algorithmVersion < 3 && random.nextInt(3) == 0
         ? new Ruleset.GbBalancing(algorithmVersion, drawPrice(), graceSeconds)
@@ -402,7 +411,7 @@ public final class RandomJournals {
         batch.addReading(battery, second, joules + random.nextInt(3), instructionIndex);
       }
     }
-    boolean isEarly = lastAlgorithmVersion == 4 && random.nextInt(3) == 0;
+    boolean isEarly = lastAlgorithmVersion >= 4 && random.nextInt(3) == 0;
     journals.appendReadings(shard, period, isEarly ? batch.encodeEarly() : batch.encode());
   }
 

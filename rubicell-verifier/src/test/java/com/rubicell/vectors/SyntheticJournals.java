@@ -1,4 +1,5 @@
 package com.rubicell.vectors;
+import com.rubicell.model.dispatch.OfflineBatteries;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -119,6 +120,8 @@ public final class SyntheticJournals {
     return switch (payload) {
       case SpanInstruction _ when !usesCurrentTypes -> DispatchEntryType.SPAN_INSTRUCTION;
       case Cancellation _ when !usesCurrentTypes -> DispatchEntryType.CANCELLATION;
+      case OfflineBatteries offline when offline.ownUseWatts().length == 0 ->
+          DispatchEntryType.OFFLINE_BATTERIES;
       default -> DispatchEntryType.findByNumber(payload.getType()).orElseThrow();
     };
   }

@@ -16,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-|rebalanced-]SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-|rebalanced-|own-use-|offline-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -69,12 +69,24 @@ public final class VectorWriter {
       case String _ when name.startsWith("homes-") ->
           HouseholdJournals.writeJournals(
               Long.parseLong(name.substring("homes-".length())),
+              /* hasOwnUseRule= */ false,
               HouseholdJournals.Output.NEAR_LEVEL,
               HouseholdJournals.Arrival.IN_CORRECTIONS,
               settler::appendEntry);
       case String _ when name.startsWith("corrections-") ->
           HouseholdJournals.writeJournals(
               Long.parseLong(name.substring("corrections-".length())),
+              /* hasOwnUseRule= */ false,
+              HouseholdJournals.Output.NEAR_LEVEL,
+              HouseholdJournals.Arrival.WITH_METER_CORRECTIONS,
+              settler::appendEntry);
+      case String _ when name.startsWith("own-use-") ->
+          RandomJournals.writeOwnUseJournals(
+              Long.parseLong(name.substring("own-use-".length())), settler::appendEntry);
+      case String _ when name.startsWith("offline-") ->
+          HouseholdJournals.writeJournals(
+              Long.parseLong(name.substring("offline-".length())),
+              /* hasOwnUseRule= */ true,
               HouseholdJournals.Output.NEAR_LEVEL,
               HouseholdJournals.Arrival.WITH_METER_CORRECTIONS,
               settler::appendEntry);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Odd seeds check {@code pay-as-instructed/4}, and even ones {@code gb-balancing/3}. */
+/** Odd seeds check {@code pay-as-instructed}, and even ones {@code gb-balancing}. */
 class BaselinePropertiesTest {
   @TempDir Path directory;
 
@@ -28,8 +28,12 @@ class BaselinePropertiesTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void paysNothingForOutputEqualToTheBaseline(long seed) throws IOException {
-    List<Statement> revisions = settleRevisions(seed, Output.BASELINE, Arrival.IN_CORRECTIONS);
+    for (boolean hasOwnUseRule : new boolean[] {false, true}) {
+      assertNothingPaid(settleRevisions(seed, hasOwnUseRule, Output.BASELINE, Arrival.IN_CORRECTIONS));
+    }
+  }
 
+  private static void assertNothingPaid(List<Statement> revisions) {
     Statement.Assessment assessment = revisions.getLast().regions().getFirst().assessment();
     assertEquals(1, assessment.instructedJ().signum());
     assertEquals(0, assessment.deliveredJ().signum());
@@ -41,20 +45,32 @@ class BaselinePropertiesTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void neverPaysMoreForFewerReadings(long seed) throws IOException {
-    List<Statement> revisions = settleRevisions(seed, Output.NEAR_LEVEL, Arrival.IN_CORRECTIONS);
+    List<Statement> revisions = settleRevisions(seed, /* hasOwnUseRule= */ false, Output.NEAR_LEVEL, Arrival.IN_CORRECTIONS);
 
     List<Long> netPence = revisions.stream().map(Statement::netPence).toList();
     assertEquals(netPence.stream().sorted().toList(), netPence);
     assertTrue(netPence.size() > 1);
     assertEquals(
-        settleRevisions(seed, Output.NEAR_LEVEL, Arrival.BEFORE_SEAL).getFirst().regions(),
+        settleRevisions(seed, /* hasOwnUseRule= */ false, Output.NEAR_LEVEL, Arrival.BEFORE_SEAL).getFirst().regions(),
         revisions.getLast().regions());
   }
 
-  private List<Statement> settleRevisions(long seed, Output output, Arrival arrival)
+  /** The readings of an offline battery can lower the net, so only the other batteries' are late. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void neverPaysMoreForFewerReadingsOfBatteriesThatAreNotOffline(long seed) throws IOException {
+    List<Statement> revisions =
+        settleRevisions(seed, /* hasOwnUseRule= */ true, Output.NEAR_LEVEL, Arrival.IN_CORRECTIONS);
+
+    List<Long> netPence = revisions.stream().map(Statement::netPence).toList();
+    assertEquals(netPence.stream().sorted().toList(), netPence);
+    assertTrue(netPence.size() > 1);
+  }
+
+  private List<Statement> settleRevisions(long seed, boolean hasOwnUseRule, Output output, Arrival arrival)
       throws IOException {
-    var settler = new SyntheticSettler(directory.resolve(arrival.name()), 1);
-    HouseholdJournals.writeJournals(seed, output, arrival, settler::appendEntry);
+    var settler = new SyntheticSettler(directory.resolve(arrival.name() + hasOwnUseRule), 1);
+    HouseholdJournals.writeJournals(seed, hasOwnUseRule, output, arrival, settler::appendEntry);
     List<Statement> statements =
         settler.settleNewSeals().stream().map(SettledStatement::statement).toList();
     return statements.stream()

@@ -173,12 +173,106 @@ class BaselineRuleTest {
     startJournals(PAY_AS_INSTRUCTED, 100);
     importBaseline(0);
     journals.appendEntry(
-        new OfflineBatteries(CALLER, PERIOD, IntStream.range(97, 97 + listedCount).toArray()));
+        new OfflineBatteries(
+            CALLER, PERIOD, IntStream.range(97, 97 + listedCount).toArray(), new int[0]));
     journals.appendBooking("a", START_MILLIS, 97_000, 60, PRICE);
     batteryCount = 97;
     appendReadings(60, (_, _) -> 1000);
 
     assertEquals(expectedPence, settlePeriod().netPence());
+  }
+
+  /** Nine homes charge at 4 kW and stop for a minute. The tenth battery has never connected. */
+  @ParameterizedTest
+  @CsvSource({"4, 1944", "5, 2160"})
+  void givesAnOfflineBatteryItsOwnPartOfTheBaseline(int version, long expectedPence)
+      throws IOException {
+    startJournals(Ruleset.createDefault(version, 60), 10);
+    measureBaseline(-36_000);
+    journals.appendEntry(new OfflineBatteries(CALLER, PERIOD, new int[] {9}, new int[] {0}));
+    journals.appendBooking("a", START_MILLIS, 0, 60, PRICE);
+    batteryCount = 9;
+    appendReadings(60, (_, _) -> 0);
+
+    assertEquals(expectedPence, settlePeriod().netPence());
+    verifyWithBothVerifiers("revision 0");
+  }
+
+  /**
+   * Only the offline battery 0 has own use, of -4 kW, and the level is 0 W for a minute. It sends
+   * readings for the first {@code secondCount} seconds in a correction.
+   */
+  @ParameterizedTest
+  @CsvSource({"-4000, 60, 0", "0, 60, 240000", "0, 59, 198500", "0, 30, 0", "-5000, 30, -30000"})
+  void neverCompletesAnOfflineBatterysDeliveryWithAssumedReadings(
+      int joules, int secondCount, long expectedDeliveredJoules) throws IOException {
+    startJournals(PAY_AS_INSTRUCTED.withVersion(5), 10);
+    measureBaseline(-4000);
+    journals.appendBooking("a", START_MILLIS, 0, 60, PRICE);
+    journals.advanceTime(START_MILLIS + 59_999);
+    journals.appendEntry(new OfflineBatteries(CALLER, PERIOD, new int[] {0}, new int[] {-4000}));
+    var batch = new ReadingBatchBuilder();
+    for (int battery = 1; battery < 10; battery++) {
+      for (int second = 0; second < 60; second++) {
+        batch.addReading(battery, second, 0, 0);
+      }
+    }
+    journals.appendReadings(0, PERIOD, batch.encode());
+    assertEquals(0, getAssessment(settlePeriod()).deliveredJ().longValueExact());
+
+    batteryCount = 1;
+    appendReadings(secondCount, (_, _) -> joules);
+    assertEquals(
+        expectedDeliveredJoules, getAssessment(settlePeriod()).deliveredJ().longValueExact());
+    verifyWithBothVerifiers("revision 1");
+  }
+
+  /** The home's use changes after two bookings are accepted, and again between them. */
+  @ParameterizedTest
+  @CsvSource({"4, 240", "5, 0"})
+  void paysEachBookingAgainstTheLastMeasurementBeforeIt(int version, long expectedPence)
+      throws IOException {
+    startJournals(Ruleset.createDefault(version, 60), 1);
+    measureBaseline(0);
+    journals.appendBooking("a", START_MILLIS + 120_000, 1000, 60, PRICE);
+    journals.appendBooking("b", START_MILLIS + 600_000, 3000, 60, PRICE);
+    journals.advanceTime(START_MILLIS + 120_999);
+    measureBaseline(1000);
+    journals.advanceTime(START_MILLIS + 598_000);
+    measureBaseline(3000);
+    appendReadings(660, (_, second) -> second < 300 ? 1000 : 3000);
+
+    Statement statement = settlePeriod();
+    assertEquals(expectedPence, statement.netPence());
+    assertEquals(
+        version == 4
+            ? null
+            : List.of(
+                new Statement.BaselineChange(
+                    START_SECOND + 600, 3000, START_SECOND + 586, START_SECOND + 596)),
+        getAssessment(statement).baselineChanges());
+    verifyWithBothVerifiers("revision 0");
+  }
+
+  /** Pair -1 has 5 MW at 80 GBP/MWh, and a bid asks for 10 MW less than the baseline. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 10000000, 5000000, -40000",
+    "4, 10000000, 5000000, -20000",
+    "4, 0, 5000000, -40000",
+    "4, 10000000, 0, -40000"
+  })
+  void pricesABidBeyondTheLowestPairAtZeroIfTheBaselineExports(
+      int version, long baselineWatts, long bandWatts, long expectedPence) throws IOException {
+    startJournals(GB_BALANCING.withVersion(version), 1);
+    List<Pair> pairs = List.of(new Pair(-1, bandWatts, 8_000_000, 8_000_000), new Pair(1, 0, 0, 0));
+    journals.appendEntry(new BidOfferLadders(CALLER, PERIOD, List.of(new RegionLadder(0, pairs))));
+    importBaseline(baselineWatts);
+    journals.appendBooking("a", START_MILLIS, baselineWatts - 10_000_000, 1800, 0);
+
+    assertEquals(
+        expectedPence, settlePeriod().regions().getFirst().gbBalancing().bidPence().longValueExact());
+    verifyWithBothVerifiers("revision 0");
   }
 
   @ParameterizedTest
@@ -279,6 +373,18 @@ class BaselineRuleTest {
   private void importBaseline(long watts) {
     journals.appendEntry(
         new Baseline(CALLER, PERIOD, List.of(new Baseline.Segment(0, 0, 1800, watts, watts))));
+  }
+
+  /** Journals a measurement of ten seconds that ended two seconds ago. */
+  private void measureBaseline(long watts) {
+    long second = journals.getTimeMillis() / 1000;
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER, PERIOD, List.of(new Measurement(0, watts, second - 12, second - 2))));
+  }
+
+  private static Statement.Assessment getAssessment(Statement statement) {
+    return statement.regions().getFirst().assessment();
   }
 
   /** {@code energyFinder} takes the battery and the second. */

@@ -24,7 +24,8 @@ class GoldenVectorsTest {
     var bundles = new ArrayList<>(extractGoldenBundles("bundles.zip", directory));
     bundles.addAll(extractGoldenBundles("bundles-2.zip", directory));
     bundles.addAll(extractGoldenBundles("bundles-3.zip", directory));
-    assertEquals(29, bundles.size());
+    bundles.addAll(extractGoldenBundles("bundles-4.zip", directory));
+    assertEquals(41, bundles.size());
     var digests = new ArrayList<String>();
     for (Path bundle : bundles) {
       Path trustFile = bundle.getParent().resolveSibling("trusted-keys.pem");

@@ -151,10 +151,10 @@ class InvalidJournalTest {
 
   @Test
   void rejectsAnUnknownAlgorithmByName() {
-    String json = "{\"algorithm\":\"pay-as-instructed/5\",\"parameters\":{}}";
+    String json = "{\"algorithm\":\"pay-as-instructed/6\",\"parameters\":{}}";
     journals.appendEntry(
         new RulesetEntry(CALLER, PERIOD + 1, json.getBytes(StandardCharsets.UTF_8)));
-    assertRejected("but was \"pay-as-instructed/5\"", "'pay-as-instructed/5' is unknown");
+    assertRejected("but was \"pay-as-instructed/6\"", "'pay-as-instructed/6' is unknown");
   }
 
   @Test

@@ -28,7 +28,9 @@ class PythonVerifierTest {
                         "baselines-",
                         "homes-",
                         "corrections-",
-                        "rebalanced-")
+                        "rebalanced-",
+"own-use-",
+"offline-")
                     .map(prefix -> prefix + name));
   }
 

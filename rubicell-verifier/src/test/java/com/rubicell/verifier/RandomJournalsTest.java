@@ -64,6 +64,18 @@ class RandomJournalsTest {
   }
 
   @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void settlesAsTheFullReplayDoesUnderTheOwnUseRule(long seed, @TempDir Path directory)
+      throws IOException {
+    var entries = new ArrayList<Entry>();
+    RandomJournals.writeOwnUseJournals(seed, entries::add);
+    for (Statement statement : settleAndVerify(entries, directory)) {
+      assertEquals(
+          seed % 2 == 0 ? "gb-balancing/4" : "pay-as-instructed/5", statement.ruleset().version());
+    }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void settlesAsTheFullReplayDoesAfterARebalance(long seed, @TempDir Path directory)
       throws IOException {

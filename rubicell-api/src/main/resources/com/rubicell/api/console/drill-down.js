@@ -310,6 +310,10 @@ function describeAssessment(assessment) {
     measured &&
       `${formatPower(Number(measured.power_w))} measured at ` +
         formatDateTime(Number(measured.start_s) * 1000),
+    ...(assessment.baseline_changes ?? []).map(
+      (change) =>
+        `${formatPower(Number(change.power_w))} from ${formatDateTime(Number(change.from_s) * 1000)}`,
+    ),
     assessment.seconds_without_baseline > 0 &&
       `none for ${assessment.seconds_without_baseline} instructed s, which earn nothing`,
   ].filter(Boolean);

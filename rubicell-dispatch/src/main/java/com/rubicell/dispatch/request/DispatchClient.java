@@ -361,6 +361,7 @@ public final class DispatchClient {
           BID_OFFER_LADDERS,
           MEASURED_BASELINE,
           OFFLINE_BATTERIES,
+          OFFLINE_BATTERIES_WITH_OWN_USE,
           POWER_LIMITS,
           OWN_USE,
           SPARSE_DELIVERY,

@@ -82,7 +82,8 @@ public enum DispatchEntryType {
   CARRIED_PRICES(53, CarriedPrices.class),
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class),
   @Since(7)
-  OWN_USE(104, OwnUseEntry.class, 7);
+  OWN_USE(104, OwnUseEntry.class, 7),
+  OFFLINE_BATTERIES_WITH_OWN_USE(108, OfflineBatteries.class, 7);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())
@@ -146,6 +147,7 @@ public enum DispatchEntryType {
       case CANCELLATION_WITH_SEQUENCE -> CANCELLATION;
       case TRIMMED_RESPLIT, RESPLIT_WITH_TERMS -> RESPLIT;
       case SPARSE_DELIVERY -> DELIVERY;
+      case OFFLINE_BATTERIES_WITH_OWN_USE -> OFFLINE_BATTERIES;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
       case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
       case METER_CORRECTION_PROPOSAL, METER_CORRECTION_DECISION -> METER_CORRECTION;

@@ -14,21 +14,35 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
-/** {@code gb-balancing/3} for one region, as in docs/spec/algorithms.md. */
+/** {@code gb-balancing/3} and {@code /4} for one region, as in docs/spec/baselines.md. */
 public final class LadderBalancingAlgorithm {
+  private final Ruleset ruleset;
   private final RegionLadder ladder;
   private final RegionBaseline baseline;
   private final BigInteger systemPrice;
 
-  /** In the order of the ladder's pairs. */
-  private final Band[] bands;
+  /** Ascending by pair id. */
+  private final List<Band> bands = new ArrayList<>();
 
   /** One pair's range of deviations from the baseline, and its volumes. */
   private static final class Band {
-    private final Pair pair;
+    private static final long UNLIMITED = Long.MAX_VALUE;
+
+    private final int pairId;
+    private final long bandWatts;
+    private final long offerPrice;
+    private final long bidPrice;
     private final int direction;
-    private final long minJoules;
-    private final long maxJoules;
+
+    /** The distance from the baseline at which the band starts. */
+    private final long innerWatts;
+
+    /** The distance at which it ends, unless {@link #opposedOuterWatts} applies. */
+    private long outerWatts;
+
+    /** The distance at which it ends if the baseline has the opposite sign to the band. */
+    private long opposedOuterWatts;
+
     private final ExactSum offerJoules = new ExactSum();
     private final ExactSum bidJoules = new ExactSum();
 
@@ -37,16 +51,21 @@ public final class LadderBalancingAlgorithm {
 
     private BigInteger nonDeliveredJoules = BigInteger.ZERO;
 
-    /** The band starts {@code innerWatts} from the baseline. */
-    Band(Pair pair, long innerWatts, boolean isOutermost) {
-      this.pair = pair;
-      direction = Integer.signum(pair.pairId());
-      long outerWatts = isOutermost ? Long.MAX_VALUE : innerWatts + pair.bandWatts();
-      minJoules = direction > 0 ? innerWatts : -outerWatts;
-      maxJoules = direction > 0 ? outerWatts : -innerWatts;
+    Band(int pairId, long bandWatts, long offerPrice, long bidPrice, long innerWatts) {
+      this.pairId = pairId;
+      this.bandWatts = bandWatts;
+      this.offerPrice = offerPrice;
+      this.bidPrice = bidPrice;
+      this.innerWatts = innerWatts;
+      direction = Integer.signum(pairId);
+      outerWatts = innerWatts + bandWatts;
+      opposedOuterWatts = outerWatts;
     }
 
-    long computeChange(long previousDeviation, long deviation) {
+    long computeChange(long baselineJoules, long previousDeviation, long deviation) {
+      long endWatts = direction * baselineJoules < 0 ? opposedOuterWatts : outerWatts;
+      long minJoules = direction > 0 ? innerWatts : -endWatts;
+      long maxJoules = direction > 0 ? endWatts : -innerWatts;
       return Math.clamp(deviation, minJoules, maxJoules)
           - Math.clamp(previousDeviation, minJoules, maxJoules);
     }
@@ -57,43 +76,59 @@ public final class LadderBalancingAlgorithm {
     }
 
     BigInteger getRate() {
-      return applyDirection(
-          BigInteger.valueOf(direction > 0 ? pair.offerPrice() : pair.bidPrice()));
+      return applyDirection(BigInteger.valueOf(direction > 0 ? offerPrice : bidPrice));
     }
   }
 
-  public LadderBalancingAlgorithm(RegionLadder ladder, RegionBaseline baseline, long systemPrice) {
+  public LadderBalancingAlgorithm(
+      Ruleset ruleset, RegionLadder ladder, RegionBaseline baseline, long systemPrice) {
+    this.ruleset = ruleset;
     this.ladder = ladder;
     this.baseline = baseline;
     this.systemPrice = BigInteger.valueOf(systemPrice);
     List<Pair> pairs = ladder.pairs();
-    bands = new Band[pairs.size()];
     int negativeCount = ladder.countNegativePairs();
-    for (int direction : new int[] {1, -1}) {
-      long innerWatts = 0;
-      int outermostIndex = direction > 0 ? bands.length - 1 : 0;
-      for (int i = direction > 0 ? negativeCount : negativeCount - 1;
-          i != outermostIndex + direction;
-          i += direction) {
-        bands[i] = new Band(pairs.get(i), innerWatts, i == outermostIndex);
-        innerWatts += pairs.get(i).bandWatts();
-      }
+    bands.addAll(createBands(pairs.subList(0, negativeCount).reversed()).reversed());
+    bands.addAll(createBands(pairs.subList(negativeCount, pairs.size())));
+  }
+
+  /**
+   * Returns the bands of one side, innermost first. From version 4 on, the outermost pair does not
+   * extend against the baseline's sign. That volume has an unsubmitted pair with prices of 0.
+   */
+  private List<Band> createBands(List<Pair> pairs) {
+    var side = new ArrayList<Band>();
+    long innerWatts = 0;
+    for (Pair pair : pairs) {
+      side.add(
+          new Band(pair.pairId(), pair.bandWatts(), pair.offerPrice(), pair.bidPrice(), innerWatts));
+      innerWatts += pair.bandWatts();
     }
+    Band outermost = side.getLast();
+    outermost.outerWatts = Band.UNLIMITED;
+    if (ruleset.hasOwnUseRule() && outermost.bandWatts > 0) {
+      side.add(new Band(outermost.pairId + outermost.direction, 0, 0, 0, innerWatts));
+    }
+    side.getLast().opposedOuterWatts = Band.UNLIMITED;
+    return side;
   }
 
   /** Settles the region. Call it once. {@code spans} are in journal order. */
   public GbBalancingResult settleRegion(
-      Ruleset ruleset,
       PeriodInterval interval,
       List<AcceptedSpan> spans,
       Deviations deviations,
       List<WindowDelivery> deliveries) {
     new ScheduleChanges(interval, baseline, this::addChange).applySpans(spans);
     for (Band band : bands) {
-      for (long deviation : deviations.joulesBySecond()) {
-        band.inForceJoules.add(Math.abs(band.computeChange(0, deviation)));
+      for (int second = 0; second < interval.seconds(); second++) {
+        band.inForceJoules.add(
+            Math.abs(
+                band.computeChange(
+                    baseline.getJoules(second), 0, deviations.joulesBySecond()[second])));
       }
     }
+    bands.removeIf(this::isUnusedAndUnsubmitted);
     BigInteger nonDeliveredOffer = allocateNonDelivery(1, deliveries);
     BigInteger nonDeliveredBid = allocateNonDelivery(-1, deliveries).negate();
     BigInteger imbalance = nonDeliveredOffer.add(nonDeliveredBid);
@@ -123,6 +158,12 @@ public final class LadderBalancingAlgorithm {
         pairs);
   }
 
+  private boolean isUnusedAndUnsubmitted(Band band) {
+    return band.offerJoules.getValue().signum() == 0
+        && band.bidJoules.getValue().signum() == 0
+        && ladder.pairs().stream().noneMatch(pair -> pair.pairId() == band.pairId);
+  }
+
   private void addChange(int second, long previousJoules, long joules) {
     if (!baseline.coversSecond(second)) {
       return;
@@ -130,7 +171,7 @@ public final class LadderBalancingAlgorithm {
     long previousDeviation = previousJoules - baseline.getJoules(second);
     long deviation = joules - baseline.getJoules(second);
     for (Band band : bands) {
-      long change = band.computeChange(previousDeviation, deviation);
+      long change = band.computeChange(baseline.getJoules(second), previousDeviation, deviation);
       (change > 0 ? band.offerJoules : band.bidJoules).add(change);
     }
   }
@@ -141,7 +182,7 @@ public final class LadderBalancingAlgorithm {
    */
   private BigInteger allocateNonDelivery(int direction, List<WindowDelivery> deliveries) {
     List<Band> side =
-        Arrays.stream(bands)
+        bands.stream()
             .filter(band -> band.direction == direction)
             .sorted(Comparator.comparing(Band::getRate).reversed())
             .toList();
@@ -170,19 +211,18 @@ public final class LadderBalancingAlgorithm {
   }
 
   private static PairResult createPairResult(Band band, AmountRounder rounder) {
-    Pair pair = band.pair;
     BigInteger offer = band.offerJoules.getValue();
     BigInteger bid = band.bidJoules.getValue();
     return new PairResult(
-        pair.pairId(),
-        pair.bandWatts(),
-        pair.offerPrice(),
-        pair.bidPrice(),
+        band.pairId,
+        band.bandWatts,
+        band.offerPrice,
+        band.bidPrice,
         offer,
         bid,
         band.applyDirection(band.nonDeliveredJoules).longValueExact(),
-        rounder.roundValue(offer.multiply(BigInteger.valueOf(pair.offerPrice()))),
-        rounder.roundValue(bid.multiply(BigInteger.valueOf(pair.bidPrice()))));
+        rounder.roundValue(offer.multiply(BigInteger.valueOf(band.offerPrice))),
+        rounder.roundValue(bid.multiply(BigInteger.valueOf(band.bidPrice))));
   }
 
   private static <T> BigInteger sumValues(List<T> items, Function<T, BigInteger> selector) {

@@ -1,4 +1,5 @@
 package com.rubicell.settlement.algorithm;
+import java.util.BitSet;
 
 import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.Rounding;
@@ -54,7 +55,7 @@ public final class PayAsInstructedAlgorithm {
     long startMillis = interval.toMillis(0);
     long endMillis = interval.toMillis(interval.seconds());
     RegionBaseline subtracted =
-        baseline.orElseGet(() -> new RegionBaseline(interval, List.of(), Optional.empty()));
+        baseline.orElseGet(() -> new RegionBaseline(interval, List.of(), List.of(), new BitSet()));
     var acceptedIndexes = new LongOpenHashSet(acceptedSpans.size());
     acceptedSpans.forEach(span -> acceptedIndexes.add(span.instruction().entryIndex()));
     for (int i = 0; i < instructions.size(); i++) {

@@ -1,4 +1,5 @@
 package com.rubicell.settlement.algorithm;
+import java.util.ArrayDeque;
 
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.ExactSum;
@@ -11,16 +12,25 @@ import java.util.Optional;
 public final class RegionBaseline {
   private final long[] joulesBySecond;
   private final BitSet importedSeconds = new BitSet();
-  private final Optional<Measurement> measurement;
+  private final List<Step> steps;
+
+  /** A measurement, and the offset of the first second to which it applies. */
+  public record Step(int startOffset, Measurement measurement) {}
 
   /**
-   * {@code segments} have points on whole seconds, and each overwrites its predecessors. {@code
-   * measurement} fills the other seconds.
+   * {@code segments} have points on whole seconds, and each overwrites its predecessors. The
+   * measurements fill the other seconds.
+   *
+   * @param candidates in journal order. Each second has the last one that has started, or else the
+   *     first one.
+   * @param instructedSeconds a candidate that none of these offsets has is not used
    */
   public RegionBaseline(
-      PeriodInterval interval, List<PowerProfile> segments, Optional<Measurement> measurement) {
+      PeriodInterval interval,
+      List<PowerProfile> segments,
+      List<Step> candidates,
+      BitSet instructedSeconds) {
     joulesBySecond = new long[interval.seconds()];
-    measurement.ifPresent(measured -> Arrays.fill(joulesBySecond, measured.watts()));
     for (PowerProfile segment : segments) {
       int endSecond = interval.ceilToOffset(segment.getEndMillis());
       for (int second = interval.ceilToOffset(segment.getStartMillis());
@@ -30,7 +40,36 @@ public final class RegionBaseline {
         importedSeconds.set(second);
       }
     }
-    this.measurement = measurement.filter(_ -> countImportedSeconds() < interval.seconds());
+    var measuredSeconds = (BitSet) instructedSeconds.clone();
+    measuredSeconds.andNot(importedSeconds);
+    steps = selectSteps(candidates, measuredSeconds, interval.seconds());
+    for (int second = 0, index = 0; second < interval.seconds() && !steps.isEmpty(); second++) {
+      if (index + 1 < steps.size() && steps.get(index + 1).startOffset() == second) {
+        index++;
+      }
+      if (!importedSeconds.get(second)) {
+        joulesBySecond[second] = steps.get(index).measurement().watts();
+      }
+    }
+  }
+
+  private static List<Step> selectSteps(
+      List<Step> candidates, BitSet measuredSeconds, int periodSeconds) {
+    var steps = new ArrayDeque<Step>();
+    int endOffset = periodSeconds;
+    for (int index = candidates.size() - 1; index >= 0; index--) {
+      Step candidate = candidates.get(index);
+      int startOffset = index == 0 ? 0 : candidate.startOffset();
+      int firstOffset = measuredSeconds.nextSetBit(startOffset);
+      if (firstOffset >= 0 && firstOffset < endOffset) {
+        if (!steps.isEmpty() && steps.getFirst().measurement().equals(candidate.measurement())) {
+          steps.removeFirst();
+        }
+        steps.addFirst(new Step(firstOffset, candidate.measurement()));
+      }
+      endOffset = Math.min(endOffset, startOffset);
+    }
+    return List.copyOf(steps);
   }
 
   /** Returns 0 for a second without a baseline. */
@@ -39,16 +78,16 @@ public final class RegionBaseline {
   }
 
   public boolean coversSecond(int secondOffset) {
-    return measurement.isPresent() || importedSeconds.get(secondOffset);
+    return !steps.isEmpty() || importedSeconds.get(secondOffset);
   }
 
   public int countImportedSeconds() {
     return importedSeconds.cardinality();
   }
 
-  /** Returns the measurement, if any second uses it. */
-  public Optional<Measurement> findMeasurement() {
-    return measurement;
+  /** Returns the measurements that are used. The first one also covers the seconds before it. */
+  public List<Step> getSteps() {
+    return steps;
   }
 
   public long sumJoules() {

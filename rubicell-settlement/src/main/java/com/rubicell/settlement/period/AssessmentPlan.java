@@ -1,4 +1,6 @@
 package com.rubicell.settlement.period;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.settlement.Ruleset;
@@ -36,6 +38,11 @@ public final class AssessmentPlan {
   /** By battery, the first window in which it counts as offline. */
   private final byte[] firstOfflineWindows;
 
+  /** By battery index, the journaled own use of each offline battery. */
+  private final Int2IntMap ownUseWattsByBattery = new Int2IntOpenHashMap();
+
+  private final boolean hasOwnUseRule;
+
   /** The seconds of one region that share a slot. */
   record Assessment(int direction, int secondCount, long baselineJoules) {}
 
@@ -54,6 +61,7 @@ public final class AssessmentPlan {
       EnergyLimits limits,
       ParallelMapper mapper) {
     this.limits = limits;
+    hasOwnUseRule = ruleset.hasOwnUseRule();
     windowSeconds =
         ruleset instanceof Ruleset.PayAsInstructed parameters
             ? parameters.assessmentWindowS()
@@ -86,13 +94,22 @@ public final class AssessmentPlan {
     firstOfflineWindows = new byte[fleet.getBatteryCount()];
     Arrays.fill(firstOfflineWindows, Byte.MAX_VALUE);
     for (MarketInputs.OfflineList list : market.getOfflineLists()) {
-      int window = Math.ceilDiv(list.startSecond(), windowSeconds);
-      for (int battery : list.batteryIndexes()) {
-        if (window * windowSeconds < interval.seconds()
-            && battery >= 0
+      int window =
+          hasOwnUseRule
+              ? interval.floorToOffset(list.timeMillis()) / windowSeconds
+              : Math.ceilDiv(interval.ceilToOffset(list.timeMillis()), windowSeconds);
+      if (window * windowSeconds >= interval.seconds()
+          || list.timeMillis() >= interval.toMillis(interval.seconds())) {
+        continue;
+      }
+      int[] batteries = list.batteries().batteryIndexes();
+      for (int i = 0; i < batteries.length; i++) {
+        int battery = batteries[i];
+        if (battery >= 0
             && battery < fleet.getBatteryCount()
             && limits.startSeconds()[battery] < interval.seconds()) {
-          markOffline(battery, fleet.regionIndexes()[battery], window);
+          markOffline(
+              battery, fleet.regionIndexes()[battery], window, list.batteries().getOwnUseWatts(i));
         }
       }
     }
@@ -151,6 +168,15 @@ public final class AssessmentPlan {
     return offlineCountByRegion[regionIndex];
   }
 
+  boolean hasOwnUseRule() {
+    return hasOwnUseRule;
+  }
+
+  /** Returns the own use that was journaled for an offline battery, and 0 for any other. */
+  public int getOwnUseWatts(int battery) {
+    return ownUseWattsByBattery.get(battery);
+  }
+
   boolean isOffline(int battery, int slot) {
     return firstOfflineWindows[battery] <= slot / SLOTS_PER_WINDOW;
   }
@@ -166,11 +192,12 @@ public final class AssessmentPlan {
     return count;
   }
 
-  private void markOffline(int battery, int region, int window) {
+  private void markOffline(int battery, int region, int window, int ownUseWatts) {
     if (firstOfflineWindows[battery] == Byte.MAX_VALUE
         && offlineCountByRegion[region]
             < batteryCountByRegion[region] / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY) {
       firstOfflineWindows[battery] = (byte) window;
+      ownUseWattsByBattery.put(battery, ownUseWatts);
       offlineCountByRegion[region]++;
     }
   }

@@ -1,4 +1,6 @@
 package com.rubicell.settlement.period;
+import com.rubicell.model.dispatch.Span;
+import java.util.BitSet;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
@@ -31,18 +33,19 @@ import java.util.TreeMap;
 /** One period's baselines and prices. A newer entry replaces the values of the regions it names. */
 public final class MarketInputs {
   private final Map<Integer, List<PowerProfile>> baselineByRegion = new TreeMap<>();
-  private final Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
+  private final Map<Integer, List<RegionBaseline.Step>> measurementsByRegion = new TreeMap<>();
   private final Map<Integer, RegionLadder> ladderByRegion = new TreeMap<>();
   private final List<DerivedBaseline> derivedBaselines = new ArrayList<>();
   private final List<MeterCorrection> meterCorrections = new ArrayList<>();
   private final List<OfflineList> offlineLists = new ArrayList<>();
   private final PeriodInterval interval;
   private final boolean hasBaselineRule;
+  private final boolean hasOwnUseRule;
   private final List<RegionSchedule> schedules;
   private Optional<Long> systemPrice = Optional.empty();
 
-  /** Batteries that were journaled as offline before the second offset {@code startSecond}. */
-  record OfflineList(int startSecond, int[] batteryIndexes) {}
+  /** An offline entry and its time. */
+  record OfflineList(long timeMillis, OfflineBatteries batteries) {}
 
   /** Applies the period's market entries, which are in journal order. */
   MarketInputs(
@@ -53,6 +56,7 @@ public final class MarketInputs {
     this.interval = interval;
     this.schedules = schedules;
     hasBaselineRule = ruleset.hasBaselineRule();
+    hasOwnUseRule = ruleset.hasOwnUseRule();
     for (Entry entry : entries) {
       long index = entry.header().index();
       long timeMillis = entry.header().timeMillis();
@@ -64,6 +68,8 @@ public final class MarketInputs {
           applyBaseline(index, derived.toBaseline(interval.seconds()));
           derivedBaselines.add(derived.filterRegions(region -> index < getFixingIndex(region)));
         }
+        case MeasuredBaseline baseline when hasOwnUseRule ->
+            baseline.regions().forEach(region -> addMeasurement(timeMillis, region));
         case MeasuredBaseline baseline when hasBaselineRule ->
             baseline.regions().forEach(region -> applyMeasurement(index, isBeforePeriod, region));
         case BidOfferPrices prices ->
@@ -74,9 +80,7 @@ public final class MarketInputs {
         case BidOfferLadders ladders ->
             ladders.regions().forEach(region -> applyLadder(index, isBeforePeriod, region));
         case MeterCorrection correction when hasBaselineRule -> meterCorrections.add(correction);
-        case OfflineBatteries offline ->
-            offlineLists.add(
-                new OfflineList(interval.ceilToOffset(timeMillis), offline.batteryIndexes()));
+        case OfflineBatteries offline -> offlineLists.add(new OfflineList(timeMillis, offline));
         default -> {}
       }
     }
@@ -87,16 +91,16 @@ public final class MarketInputs {
         || entryType == DispatchEntryType.DERIVED_BASELINE.getNumber()
         || entryType == DispatchEntryType.METER_CORRECTION.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
-        || entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
-        || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber()
+        || isFinalAtClose(entryType)
         || entryType == DispatchEntryType.SYSTEM_PRICE.getNumber();
   }
 
   /** Returns whether an entry of that type is ignored if it follows its period's closing cut. */
   public static boolean isFinalAtClose(int entryType) {
     return entryType == DispatchEntryType.MEASURED_BASELINE.getNumber()
-        || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber();
+        || entryType == DispatchEntryType.OFFLINE_BATTERIES.getNumber()
+        || entryType == DispatchEntryType.OFFLINE_BATTERIES_WITH_OWN_USE.getNumber();
   }
 
   /** Lists the derived baselines that applied, even if a later entry replaced them. */
@@ -105,10 +109,21 @@ public final class MarketInputs {
   }
 
   RegionBaseline createBaseline(int regionIndex) {
+    var instructedSeconds = new BitSet();
+    if (hasOwnUseRule) {
+      for (AcceptedSpan accepted : schedules.get(regionIndex).acceptedSpans()) {
+        Span span = accepted.instruction().span();
+        instructedSeconds.set(
+            interval.floorToOffset(span.startMillis()), interval.ceilToOffset(span.endMillis()));
+      }
+    } else {
+      instructedSeconds.set(0, interval.seconds());
+    }
     return new RegionBaseline(
         interval,
         baselineByRegion.getOrDefault(regionIndex, List.of()),
-        Optional.ofNullable(measurementByRegion.get(regionIndex)));
+        measurementsByRegion.getOrDefault(regionIndex, List.of()),
+        instructedSeconds);
   }
 
   RegionLadder getLadder(int regionIndex) {
@@ -148,10 +163,20 @@ public final class MarketInputs {
 
   private void applyMeasurement(long entryIndex, boolean isBeforePeriod, Measurement measurement) {
     long fixingIndex = getFixingIndex(measurement.regionIndex());
+    var steps = List.of(new RegionBaseline.Step(0, measurement));
     if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
-      measurementByRegion.put(measurement.regionIndex(), measurement);
+      measurementsByRegion.put(measurement.regionIndex(), steps);
     } else if (entryIndex > fixingIndex && isBeforePeriod) {
-      measurementByRegion.putIfAbsent(measurement.regionIndex(), measurement);
+      measurementsByRegion.putIfAbsent(measurement.regionIndex(), steps);
+    }
+  }
+
+  private void addMeasurement(long timeMillis, Measurement measurement) {
+    int startOffset = interval.floorToOffset(timeMillis);
+    if (startOffset < interval.seconds()) {
+      measurementsByRegion
+          .computeIfAbsent(measurement.regionIndex(), _ -> new ArrayList<>())
+          .add(new RegionBaseline.Step(startOffset, measurement));
     }
   }
 

@@ -277,9 +277,8 @@ public final class StatementBuilder {
     long systemPrice = selectSystemPrice(ruleset).price();
     if (inputs.assessmentPlan().isPresent()) {
       AssessmentPlan.RegionPlan plan = inputs.assessmentPlan().get().getRegion(region);
-      return new LadderBalancingAlgorithm(ladder, plan.baseline(), systemPrice)
+      return new LadderBalancingAlgorithm(ruleset, ladder, plan.baseline(), systemPrice)
           .settleRegion(
-              ruleset,
               inputs.interval(),
               schedule.acceptedSpans(),
               plan.deviations(),
@@ -307,17 +306,25 @@ public final class StatementBuilder {
     for (long joules : deviations.joulesBySecond()) {
       instructedJoules.add(Math.absExact(joules));
     }
+    List<Statement.BaselineChange> changes =
+        baseline.getSteps().stream()
+            .map(
+                step ->
+                    new Statement.BaselineChange(
+                        inputs.interval().getStartSecond() + step.startOffset(),
+                        step.measurement().watts(),
+                        step.measurement().startSecond(),
+                        step.measurement().endSecond()))
+            .toList();
     return new Statement.Assessment(
         baseline.sumJoules(),
         baseline.countImportedSeconds(),
         deviations.uncoveredSecondCount(),
-        baseline
-            .findMeasurement()
-            .map(
-                measured ->
-                    new Statement.BaselineMeasurement(
-                        measured.watts(), measured.startSecond(), measured.endSecond()))
+        changes.stream()
+            .findFirst()
+            .map(first -> new Statement.BaselineMeasurement(first.powerW(), first.startS(), first.endS()))
             .orElse(null),
+        changes.size() > 1 ? changes.subList(1, changes.size()) : null,
         instructedJoules.getValue(),
         deliveries.stream().map(WindowDelivery::minJoules).reduce(BigInteger.ZERO, BigInteger::add),
         sumValues(deliveries, WindowDelivery::cappedJoules),

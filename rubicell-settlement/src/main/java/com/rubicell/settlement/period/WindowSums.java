@@ -244,17 +244,25 @@ final class WindowSums {
         (direction > 0 ? limits.maxImportJoules() : limits.maxExportJoules())[battery];
     long upperCap = computeCap(expectedCount, forwardJoules);
     long lowerCap = -computeCap(expectedCount, reverseJoules);
-    if (plan.isOffline(battery, slot)) {
+    long joules = direction * ReadingWord.getJoules(word);
+    long missingCount = (long) expectedCount - ReadingWord.getCount(word);
+    long minJoules = joules - missingCount * computeCap(1, reverseJoules);
+    long maxJoules = joules + missingCount * computeCap(1, forwardJoules);
+    if (plan.isOffline(battery, slot) && !plan.hasOwnUseRule()) {
       long baselineShare =
           Math.floorDiv(direction * assessment.baselineJoules(), plan.getBatteryCount(region));
       lowerCap = Math.clamp(baselineShare, lowerCap, 0);
+    } else if (plan.isOffline(battery, slot) && missingCount > 0) {
+      // The payee could choose which readings to send, so the assumed ones never complete a
+      // delivery.
+      long ownUseWatts =
+          Math.clamp((long) direction * plan.getOwnUseWatts(battery), -reverseJoules, forwardJoules);
+      long completedJoules = joules + missingCount * ownUseWatts;
+      minJoules = Math.max(minJoules, Math.min(completedJoules, expectedCount * ownUseWatts));
+      maxJoules = Math.min(maxJoules, Math.max(completedJoules, expectedCount * ownUseWatts));
     }
-    long joules = direction * ReadingWord.getJoules(word);
-    long missingCount = (long) expectedCount - ReadingWord.getCount(word);
-    bounds.minJoules.add(
-        Math.clamp(joules - missingCount * computeCap(1, reverseJoules), lowerCap, upperCap));
-    bounds.maxJoules.add(
-        Math.clamp(joules + missingCount * computeCap(1, forwardJoules), lowerCap, upperCap));
+    bounds.minJoules.add(Math.clamp(minJoules, lowerCap, upperCap));
+    bounds.maxJoules.add(Math.clamp(maxJoules, lowerCap, upperCap));
     bounds.missingCount += missingCount;
     bounds.cappedJoules += Math.max(0, joules - upperCap);
   }

@@ -92,6 +92,7 @@ public record Statement(
   /**
    * In the third format, how a region's output was measured against its baseline.
    *
+   * @param baselineChanges the measurements that follow {@code measuredBaseline}, if there are any
    * @param instructedJ the magnitude of the instructed energy less the baseline
    * @param deliveredJ the least energy in those directions that the readings allow
    */
@@ -100,6 +101,7 @@ public record Statement(
       int secondsWithImportedBaseline,
       int secondsWithoutBaseline,
       @Nullable BaselineMeasurement measuredBaseline,
+      @Nullable List<BaselineChange> baselineChanges,
       BigInteger instructedJ,
       BigInteger deliveredJ,
       long cappedJ,
@@ -115,6 +117,9 @@ public record Statement(
 
   /** A measured baseline, and the Unix seconds in which it was measured. */
   public record BaselineMeasurement(long powerW, long startS, long endS) {}
+
+  /** A measured baseline that replaces the previous one from the Unix second {@code fromS}. */
+  public record BaselineChange(long fromS, long powerW, long startS, long endS) {}
 
   /** The system price that {@code gb-balancing} used, and whether it came from the ruleset. */
   public record AppliedSystemPrice(long price, boolean provisional) {}

@@ -178,6 +178,18 @@ public final class StatementWriter {
 
   private void writeAssessment(Statement.Assessment assessment) {
     beginObject("assessment");
+    if (assessment.baselineChanges() != null) {
+      beginArray("baseline_changes");
+      for (Statement.BaselineChange change : assessment.baselineChanges()) {
+        beginElement();
+        writeLong("end_s", change.endS());
+        writeLong("from_s", change.fromS());
+        writeLong("power_w", change.powerW());
+        writeLong("start_s", change.startS());
+        endContainer('}');
+      }
+      endContainer(']');
+    }
     writeLong("baseline_j", assessment.baselineJ());
     writeLong("capped_j", assessment.cappedJ());
     writeString("delivered_j", assessment.deliveredJ().toString());

@@ -72,6 +72,7 @@ public enum RestrictionKind {
           BID_OFFER_LADDERS,
           MEASURED_BASELINE,
           OFFLINE_BATTERIES,
+          OFFLINE_BATTERIES_WITH_OWN_USE,
           POWER_LIMITS,
           OWN_USE,
           SPARSE_DELIVERY,

@@ -242,6 +242,11 @@ final class StatementExplanation {
     if (assessment.measuredBaseline() != null) {
       origins.add("measured at " + Instant.ofEpochSecond(assessment.measuredBaseline().startS()));
     }
+    if (assessment.baselineChanges() != null) {
+      for (Statement.BaselineChange change : assessment.baselineChanges()) {
+        origins.add(change.powerW() + " W from " + Instant.ofEpochSecond(change.fromS()));
+      }
+    }
     if (origins.isEmpty() || assessment.secondsWithoutBaseline() > 0) {
       origins.add("none for " + assessment.secondsWithoutBaseline() + " instructed s");
     }

@@ -277,7 +277,10 @@ public sealed interface Ruleset {
             getLong(parameters, "non_delivery_price"),
             getInt(parameters, "attribution_grace_s"));
       }
-      case GbBalancing.NAME + "/1", GbBalancing.NAME + "/2", GbBalancing.NAME + "/3", GbBalancing.NAME + "/4" -> {
+      case GbBalancing.NAME + "/1",
+          GbBalancing.NAME + "/2",
+          GbBalancing.NAME + "/3",
+          GbBalancing.NAME + "/4" -> {
         checkMembers(
             "parameters", parameters, List.of("attribution_grace_s", "provisional_system_price"));
         yield new GbBalancing(

@@ -78,7 +78,9 @@ class StatementWriterTest {
                     2,
                     3,
                     new Statement.BaselineMeasurement(4, 5, 6),
- List.of(new Statement.BaselineChange(1, 2, 3, 4), new Statement.BaselineChange(5, 6, 7, 8)),
+                    List.of(
+                        new Statement.BaselineChange(1, 2, 3, 4),
+                        new Statement.BaselineChange(5, 6, 7, 8)),
                     BigInteger.TEN,
                     BigInteger.TWO,
                     7,

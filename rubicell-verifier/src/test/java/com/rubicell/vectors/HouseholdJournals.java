@@ -1,5 +1,4 @@
 package com.rubicell.vectors;
-import java.util.Set;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 
@@ -24,6 +23,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

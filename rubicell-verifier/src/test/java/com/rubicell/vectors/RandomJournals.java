@@ -111,7 +111,10 @@ public final class RandomJournals {
     new RandomJournals(seed, 4, 4, consumer).writeRanges();
   }
 
-  /** Like {@link #writeBaselineJournals}, under {@code pay-as-instructed/5} or {@code gb-balancing/4}. */
+  /**
+   * Like {@link #writeBaselineJournals}, under {@code pay-as-instructed/5} or {@code
+   * gb-balancing/4}.
+   */
   public static void writeOwnUseJournals(long seed, Consumer<Entry> consumer) {
     new RandomJournals(seed, 5, 5, consumer).writeRanges();
   }

@@ -1,5 +1,4 @@
 package com.rubicell.vectors;
-import com.rubicell.model.dispatch.OfflineBatteries;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
@@ -15,6 +14,7 @@ import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
+import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;

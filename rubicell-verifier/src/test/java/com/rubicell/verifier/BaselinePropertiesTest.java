@@ -29,7 +29,8 @@ class BaselinePropertiesTest {
   @MethodSource("generateSeeds")
   void paysNothingForOutputEqualToTheBaseline(long seed) throws IOException {
     for (boolean hasOwnUseRule : new boolean[] {false, true}) {
-      assertNothingPaid(settleRevisions(seed, hasOwnUseRule, Output.BASELINE, Arrival.IN_CORRECTIONS));
+      assertNothingPaid(
+          settleRevisions(seed, hasOwnUseRule, Output.BASELINE, Arrival.IN_CORRECTIONS));
     }
   }
 
@@ -45,17 +46,23 @@ class BaselinePropertiesTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void neverPaysMoreForFewerReadings(long seed) throws IOException {
-    List<Statement> revisions = settleRevisions(seed, /* hasOwnUseRule= */ false, Output.NEAR_LEVEL, Arrival.IN_CORRECTIONS);
+    List<Statement> revisions =
+        settleRevisions(
+            seed, /* hasOwnUseRule= */ false, Output.NEAR_LEVEL, Arrival.IN_CORRECTIONS);
 
     List<Long> netPence = revisions.stream().map(Statement::netPence).toList();
     assertEquals(netPence.stream().sorted().toList(), netPence);
     assertTrue(netPence.size() > 1);
     assertEquals(
-        settleRevisions(seed, /* hasOwnUseRule= */ false, Output.NEAR_LEVEL, Arrival.BEFORE_SEAL).getFirst().regions(),
+        settleRevisions(seed, /* hasOwnUseRule= */ false, Output.NEAR_LEVEL, Arrival.BEFORE_SEAL)
+            .getFirst()
+            .regions(),
         revisions.getLast().regions());
   }
 
-  /** The readings of an offline battery can lower the net, so only the other batteries' are late. */
+  /**
+   * The readings of an offline battery can lower the net, so only the other batteries' are late.
+   */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void neverPaysMoreForFewerReadingsOfBatteriesThatAreNotOffline(long seed) throws IOException {
@@ -67,8 +74,8 @@ class BaselinePropertiesTest {
     assertTrue(netPence.size() > 1);
   }
 
-  private List<Statement> settleRevisions(long seed, boolean hasOwnUseRule, Output output, Arrival arrival)
-      throws IOException {
+  private List<Statement> settleRevisions(
+      long seed, boolean hasOwnUseRule, Output output, Arrival arrival) throws IOException {
     var settler = new SyntheticSettler(directory.resolve(arrival.name() + hasOwnUseRule), 1);
     HouseholdJournals.writeJournals(seed, hasOwnUseRule, output, arrival, settler::appendEntry);
     List<Statement> statements =

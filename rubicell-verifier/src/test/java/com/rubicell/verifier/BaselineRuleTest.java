@@ -271,7 +271,8 @@ class BaselineRuleTest {
     journals.appendBooking("a", START_MILLIS, baselineWatts - 10_000_000, 1800, 0);
 
     assertEquals(
-        expectedPence, settlePeriod().regions().getFirst().gbBalancing().bidPence().longValueExact());
+        expectedPence,
+        settlePeriod().regions().getFirst().gbBalancing().bidPence().longValueExact());
     verifyWithBothVerifiers("revision 0");
   }
 

@@ -127,7 +127,11 @@ class MeterCorrectionTest {
       throws IOException {
     settler = new SyntheticSettler(directory.resolve(arrival.name()), 2);
     HouseholdJournals.writeJournals(
-        seed, /* hasOwnUseRule= */ seed % 4 < 2, HouseholdJournals.Output.NEAR_LEVEL, arrival, settler::appendEntry);
+        seed,
+        /* hasOwnUseRule= */ seed % 4 < 2,
+        HouseholdJournals.Output.NEAR_LEVEL,
+        arrival,
+        settler::appendEntry);
     return settler.settleNewSeals().getLast().statement();
   }
 

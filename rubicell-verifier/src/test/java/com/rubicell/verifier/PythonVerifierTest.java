@@ -29,8 +29,8 @@ class PythonVerifierTest {
                         "homes-",
                         "corrections-",
                         "rebalanced-",
-"own-use-",
-"offline-")
+                        "own-use-",
+                        "offline-")
                     .map(prefix -> prefix + name));
   }
 

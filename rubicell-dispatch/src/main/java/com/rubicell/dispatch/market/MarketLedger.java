@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.CarriedPrices;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MeasuredBaseline;
@@ -130,7 +131,10 @@ public final class MarketLedger {
               .forEach(
                   region ->
                       getOrAddRegion(region.regionIndex())
-                          .addMeasurement(baseline.period(), region));
+                          .addMeasurement(
+                              baseline.period(), region, hasOwnUseRule(baseline.period())));
+      case IdleOutput(var regions) ->
+          regions.forEach(region -> getOrAddRegion(region.regionIndex()).setIdleOutput(region));
       case DerivedBaseline derived -> applyEntry(derived.toBaseline(getPeriodSeconds()));
       case Baseline baseline ->
           groupByRegion(baseline)
@@ -233,6 +237,10 @@ public final class MarketLedger {
 
   public boolean hasBaselineRule(long period) {
     return timeline.findRuleset(period).filter(Ruleset::hasBaselineRule).isPresent();
+  }
+
+  boolean hasOwnUseRule(long period) {
+    return timeline.findRuleset(period).filter(Ruleset::hasOwnUseRule).isPresent();
   }
 
   /** Returns the prices that apply to a period, once they are journaled for it. */

@@ -46,7 +46,8 @@ public final class OfflineLister {
     return batteryIndexes.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new OfflineBatteries(MarketLedger.LEADER_CALLER, period, batteryIndexes.toIntArray(), new int[0]));
+            new OfflineBatteries(
+                MarketLedger.LEADER_CALLER, period, batteryIndexes.toIntArray(), new int[0]));
   }
 
   /** Adds no more than settlement would count. */

@@ -4,6 +4,7 @@ import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.protocol.Since;
 import java.util.List;
@@ -33,6 +34,9 @@ final class RegionMarket {
 
   private Optional<Measurement> lastMeasurement;
 
+  /** See {@link IdleOutput}. */
+  private Optional<Measurement> idleOutput;
+
   /** The segments of all {@link #baselines}. */
   private int segmentCount;
 
@@ -58,10 +62,18 @@ final class RegionMarket {
       List<Long> coveredPeriods,
       @Since(6) List<PeriodMeasurement> measurements,
       @Since(6) Optional<Measurement> lastMeasurement,
-      @Since(6) List<PeriodRange> fixedRanges) {
+      @Since(6) List<PeriodRange> fixedRanges,
+      @Since(7) Optional<Measurement> idleOutput) {
     static final Snapshot EMPTY =
         new Snapshot(
-            List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty(), List.of());
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            List.of(),
+            Optional.empty());
   }
 
   RegionMarket(Snapshot snapshot) {
@@ -71,6 +83,7 @@ final class RegionMarket {
     coveredPeriods.addAll(snapshot.coveredPeriods());
     snapshot.measurements().forEach(item -> measurements.put(item.period(), item.measurement()));
     lastMeasurement = snapshot.lastMeasurement();
+    idleOutput = snapshot.idleOutput();
     snapshot.fixedRanges().forEach(range -> fixBaselines(range.firstPeriod(), range.lastPeriod()));
   }
 
@@ -88,7 +101,8 @@ final class RegionMarket {
         lastMeasurement,
         fixedRanges.entrySet().stream()
             .map(entry -> new PeriodRange(entry.getKey(), entry.getValue()))
-            .toList());
+            .toList(),
+        idleOutput);
   }
 
   void addPrices(long period, RegionLadder prices, boolean isImported) {
@@ -128,11 +142,19 @@ final class RegionMarket {
     return range != null && period <= range.getValue();
   }
 
-  void addMeasurement(long period, Measurement measurement) {
+  void addMeasurement(long period, Measurement measurement, boolean replacesFixed) {
     lastMeasurement = Optional.of(measurement);
-    if (findFixedMeasurement(period).isEmpty()) {
+    if (replacesFixed || findFixedMeasurement(period).isEmpty()) {
       measurements.put(period, measurement);
     }
+  }
+
+  void setIdleOutput(Measurement measurement) {
+    idleOutput = Optional.of(measurement);
+  }
+
+  Optional<Measurement> findIdleOutput() {
+    return idleOutput;
   }
 
   Optional<Measurement> findLastMeasurement() {

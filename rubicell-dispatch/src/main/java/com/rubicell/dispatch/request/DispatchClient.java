@@ -360,6 +360,7 @@ public final class DispatchClient {
           SYSTEM_PRICE_VERSION,
           BID_OFFER_LADDERS,
           MEASURED_BASELINE,
+          IDLE_OUTPUT,
           OFFLINE_BATTERIES,
           OFFLINE_BATTERIES_WITH_OWN_USE,
           POWER_LIMITS,

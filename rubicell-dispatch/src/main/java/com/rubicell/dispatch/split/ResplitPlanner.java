@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
@@ -152,6 +153,7 @@ public final class ResplitPlanner {
           BookingRiskEntry _,
           DeclarationChange _,
           MeasuredBaseline _,
+          IdleOutput _,
           OwnUseEntry _,
           ZoneShares _ -> {}
       default -> agenda.requestAllVisits();

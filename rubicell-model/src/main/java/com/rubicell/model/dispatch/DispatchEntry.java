@@ -63,6 +63,7 @@ public sealed interface DispatchEntry
         SigningKeyRetirement,
         BidOfferLadders,
         MeasuredBaseline,
+        IdleOutput,
         DerivedBaseline,
         MeterCorrectionProposal,
         MeterCorrectionDecision,

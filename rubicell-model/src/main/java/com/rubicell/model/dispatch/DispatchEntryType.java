@@ -83,7 +83,8 @@ public enum DispatchEntryType {
   SIGNING_KEY_RETIREMENT(81, SigningKeyRetirement.class),
   @Since(7)
   OWN_USE(104, OwnUseEntry.class, 7),
-  OFFLINE_BATTERIES_WITH_OWN_USE(108, OfflineBatteries.class, 7);
+  OFFLINE_BATTERIES_WITH_OWN_USE(108, OfflineBatteries.class, 7),
+  IDLE_OUTPUT(109, IdleOutput.class, 7);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

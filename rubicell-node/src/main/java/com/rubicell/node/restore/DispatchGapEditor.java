@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.FleetImportEnd;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.MeterCorrectionDecision;
@@ -85,7 +86,8 @@ final class DispatchGapEditor {
             ExclusionExpiry _,
             AvailabilityEntry _,
             PowerLimitEntry _,
-            OwnUseEntry _ ->
+            OwnUseEntry _,
+            IdleOutput _ ->
             JournalRebuilder.replacePayload(
                 entry, header.type(), header.period(), payload.encode());
         // The first leader then repeats the import's lost steps, and skips the others.
@@ -152,6 +154,8 @@ final class DispatchGapEditor {
     return switch (payload) {
       case AvailabilityEntry(var regions) -> new AvailabilityEntry(selectCertainOffsets(regions));
       case PowerLimitEntry(var regions) -> new PowerLimitEntry(selectCertainOffsets(regions));
+      // Its powers are relative to own use, some of which may be lost.
+      case IdleOutput _ -> new IdleOutput(List.of());
       case OwnUseEntry(var regions) ->
           new OwnUseEntry(
               regions.stream()

@@ -29,6 +29,7 @@ import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.MarketImportRecord;
@@ -168,6 +169,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           AvailabilityEntry _,
           PowerLimitEntry _,
           OwnUseEntry _,
+          IdleOutput _,
           DeliveryEntry _,
           SparseDeliveryEntry _,
           MeterCorrectionDecision _,

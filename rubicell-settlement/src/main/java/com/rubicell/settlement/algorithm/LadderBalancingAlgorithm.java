@@ -9,7 +9,6 @@ import com.rubicell.settlement.statement.GbBalancingResult;
 import com.rubicell.settlement.statement.GbBalancingResult.PairResult;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -101,7 +100,8 @@ public final class LadderBalancingAlgorithm {
     long innerWatts = 0;
     for (Pair pair : pairs) {
       side.add(
-          new Band(pair.pairId(), pair.bandWatts(), pair.offerPrice(), pair.bidPrice(), innerWatts));
+          new Band(
+              pair.pairId(), pair.bandWatts(), pair.offerPrice(), pair.bidPrice(), innerWatts));
       innerWatts += pair.bandWatts();
     }
     Band outermost = side.getLast();

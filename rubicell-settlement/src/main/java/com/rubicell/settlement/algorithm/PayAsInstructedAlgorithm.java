@@ -1,5 +1,4 @@
 package com.rubicell.settlement.algorithm;
-import java.util.BitSet;
 
 import com.rubicell.settlement.ExactSum;
 import com.rubicell.settlement.Rounding;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 

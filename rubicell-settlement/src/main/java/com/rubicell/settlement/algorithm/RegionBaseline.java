@@ -1,12 +1,10 @@
 package com.rubicell.settlement.algorithm;
-import java.util.ArrayDeque;
 
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.ExactSum;
-import java.util.Arrays;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 
 /** One region's baseline in each second of a period. Immutable. */
 public final class RegionBaseline {

@@ -1,12 +1,12 @@
 package com.rubicell.settlement.period;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.Deviations;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionBaseline;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,4 @@
 package com.rubicell.settlement.period;
-import com.rubicell.model.dispatch.Span;
-import java.util.BitSet;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
@@ -17,6 +15,7 @@ import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.AcceptedSpan;
@@ -24,6 +23,7 @@ import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionBaseline;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

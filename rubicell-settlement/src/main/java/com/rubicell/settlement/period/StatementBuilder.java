@@ -322,7 +322,9 @@ public final class StatementBuilder {
         deviations.uncoveredSecondCount(),
         changes.stream()
             .findFirst()
-            .map(first -> new Statement.BaselineMeasurement(first.powerW(), first.startS(), first.endS()))
+            .map(
+                first ->
+                    new Statement.BaselineMeasurement(first.powerW(), first.startS(), first.endS()))
             .orElse(null),
         changes.size() > 1 ? changes.subList(1, changes.size()) : null,
         instructedJoules.getValue(),

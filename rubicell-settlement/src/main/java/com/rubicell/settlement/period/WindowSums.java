@@ -256,7 +256,8 @@ final class WindowSums {
       // The payee could choose which readings to send, so the assumed ones never complete a
       // delivery.
       long ownUseWatts =
-          Math.clamp((long) direction * plan.getOwnUseWatts(battery), -reverseJoules, forwardJoules);
+          Math.clamp(
+              (long) direction * plan.getOwnUseWatts(battery), -reverseJoules, forwardJoules);
       long completedJoules = joules + missingCount * ownUseWatts;
       minJoules = Math.max(minJoules, Math.min(completedJoules, expectedCount * ownUseWatts));
       maxJoules = Math.min(maxJoules, Math.max(completedJoules, expectedCount * ownUseWatts));

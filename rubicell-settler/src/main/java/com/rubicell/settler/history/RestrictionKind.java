@@ -71,6 +71,7 @@ public enum RestrictionKind {
           SYSTEM_PRICE_VERSION,
           BID_OFFER_LADDERS,
           MEASURED_BASELINE,
+          IDLE_OUTPUT,
           OFFLINE_BATTERIES,
           OFFLINE_BATTERIES_WITH_OWN_USE,
           POWER_LIMITS,

@@ -59,7 +59,7 @@ public final class DeduplicationBenchmark implements Callable<Integer> {
     disk = new FileDisk(directory, completions::add);
     store =
         new IntervalStore(
-            new Simulation(1).startNode(NodeId.of(NodeRole.METERING, 0)), List.of(), disk);
+            new Simulation(1).startNode(NodeId.of(NodeRole.METERING, 0)), List::of, disk);
     readings = new CommittedReadings(store, CommittedReadings.DEFAULT_MAX_GAP_COUNT);
   }
 

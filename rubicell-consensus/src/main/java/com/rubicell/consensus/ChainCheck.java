@@ -97,19 +97,21 @@ final class ChainCheck {
   }
 
   /**
-   * Counts the running voters with entries while the check waits, as it does if they all lag. The
-   * result is 0 if any peer's log contradicts this one.
+   * Returns the running peers with entries, as a bitmap, while the check waits, as it does if they
+   * all lag. The result is 0 if any peer's log contradicts this one.
    */
-  long countUndecidedPeers() {
+  int selectUndecidedPeers() {
     if (state.isChainVerified || countResults(Result.MISMATCH) > 0) {
       return 0;
     }
     long minReceiveNanos = state.getRunningNanos() - MAX_SAMPLE_AGE_NANOS;
     return comparisons.entrySet().stream()
-        .filter(entry -> state.getMembership().hasVoter(entry.getKey().index()))
-        .map(Map.Entry::getValue)
-        .filter(peer -> !peer.sample().isEmpty() && peer.receiveNanos() >= minReceiveNanos)
-        .count();
+        .filter(
+            entry ->
+                !entry.getValue().sample().isEmpty()
+                    && entry.getValue().receiveNanos() >= minReceiveNanos)
+        .mapToInt(entry -> 1 << entry.getKey().index())
+        .reduce(0, (first, second) -> first | second);
   }
 
   /** Ends the check, because an administrator asserts that the disk is this replica's own. */

@@ -121,7 +121,7 @@ final class Consensus {
     placement = new LeaderPlacement(state, stalls, peerLinks);
     uncommittedEntries = new UncommittedEntries(state);
     assertions = new DiskAssertions(state);
-    fetcher = new LogFetcher(state, new TransferRequest(state, peerLinks));
+    fetcher = new LogFetcher(state, new TransferRequest(state, peerLinks), () -> archivedIndex);
     recovery = new Recovery(state, fetcher, this::finishRecovery);
 
     applier = new Applier(state, disk, stateMachine, this::checkLeadershipEstablished);
@@ -129,7 +129,7 @@ final class Consensus {
     election = new Election(state, applier, announcer, this::becomeLeader);
     snapshotTransfer =
         new SnapshotTransfer(state, disk, applier, new TransferRequest(state, peerLinks));
-    repair = new LogRepair(state, disk, applier);
+    repair = new LogRepair(state, disk, applier, this::setArchivedIndex);
     subscriptionServer = new SubscriptionServer(state, this::isLagging);
   }
 
@@ -240,7 +240,7 @@ final class Consensus {
       return new ResumeResult(Optional.empty(), assertions.pollOwnEntryIndex());
     }
     Optional<String> refusal =
-        recovery.findTrustRefusal(peerLinks::isReachable, chainCheck.countUndecidedPeers());
+        recovery.findTrustRefusal(peerLinks::isReachable, chainCheck.selectUndecidedPeers());
     if (refusal.isEmpty()) {
       LOGGER.warn("{} asserts that this disk is intact at {}", caller, state.getLastPosition());
       assertions.setOwnAssertion(

@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The {@link HostClocks} decide where the replicas alone cannot. Without a confirmed peer, a
  * starting replica takes their median if most hosts contradict the replicas. And a local time does
- * not slew toward a wall clock that most hosts contradict. While a peer is silent, most running
- * hosts choose among the confirmed local times.
+ * not slew toward a wall clock that most hosts contradict. While a peer is silent or the voters are
+ * tied, most running hosts choose among the confirmed local times.
  *
  * <p>After a restart of all replicas, journal time rests on wall clocks alone. It is
  * <em>disputed</em> by each node that was outvoted and has never agreed with it, and steps to such
@@ -253,16 +253,18 @@ final class JournalClock {
 
   /**
    * Returns false while the replicas' time is a step away from {@code lastEntryMillis}, no peer
-   * confirms it, and other nodes may not have reconnected yet.
+   * confirms it, or the voters are tied, and other nodes may not have reconnected yet.
    */
   boolean canFinishRecovery(long lastEntryMillis) {
     long nowMillis = getMonotonicMillis();
-    return hasRecovered
-        || lastEntryMillis == 0
-        || findConfirmedOffsetMillis(lastEntryMillis - nowMillis).isPresent()
-        || Math.abs(computeMedianMillis(nowMillis, getLocalTimeMillis()) - lastEntryMillis)
-            <= MAX_START_LEAD_MILLIS
-        || nowMillis - connectedMillis >= HOST_WAIT_MILLIS;
+    if (hasRecovered || lastEntryMillis == 0 || nowMillis - connectedMillis >= HOST_WAIT_MILLIS) {
+      return true;
+    }
+    long[] offsetsMillis = listOffsetsMillis(localOffsetMillis, Long.MIN_VALUE);
+    return !(offsetsMillis.length == replicaCount && isTied(MedianRange.compute(offsetsMillis)))
+        && (findConfirmedOffsetMillis(lastEntryMillis - nowMillis).isPresent()
+            || Math.abs(computeMedianMillis(nowMillis, getLocalTimeMillis()) - lastEntryMillis)
+                <= MAX_START_LEAD_MILLIS);
   }
 
   /**
@@ -362,9 +364,16 @@ final class JournalClock {
     if (hasSilentPeer && 2 * countMaxSamplesPerHost(minReceiveMillis) >= offsetsMillis.length) {
       offsetsMillis = listOffsetsMillis(offsetMillis, Long.MIN_VALUE);
     }
-    long medianMillis = MedianRange.compute(offsetsMillis).lowerMillis();
+    MedianRange median = MedianRange.compute(offsetsMillis);
     return monotonicMillis
-        + (hasSilentPeer ? moveTowardHosts(medianMillis, monotonicMillis) : medianMillis);
+        + (hasSilentPeer || isTied(median)
+            ? moveTowardHosts(median.lowerMillis(), monotonicMillis)
+            : median.lowerMillis());
+  }
+
+  /** An even number of voters can disagree without a majority. */
+  private static boolean isTied(MedianRange median) {
+    return !isNear(median.lowerMillis(), median.upperMillis());
   }
 
   /** Moves {@code offsetMillis} toward most running hosts, as far as any confirmed local time. */

@@ -201,6 +201,10 @@ final class Leadership {
     return isResponsive(replica) && !diskExhausted[replica] && matchIndexes[replica] >= index;
   }
 
+  boolean isDiskLow(int replica) {
+    return replica == state.self ? state.log.isDiskLow() : diskLow[replica];
+  }
+
   long getMatchIndex(int replica) {
     return matchIndexes[replica];
   }

@@ -7,6 +7,7 @@ import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.ReplicaLog;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,7 @@ final class LogFetcher {
 
   private final ReplicaState state;
   private final TransferRequest request;
+  private final LongSupplier archivedIndex;
 
   /** The first index of the request that is outstanding or was lost, or 0. */
   private long retryIndex;
@@ -37,7 +39,8 @@ final class LogFetcher {
   private int lostRequestCount;
   private int fallbackPeer;
 
-  LogFetcher(ReplicaState state, TransferRequest request) {
+  LogFetcher(ReplicaState state, TransferRequest request, LongSupplier archivedIndex) {
+    this.archivedIndex = archivedIndex;
     this.state = state;
     this.request = request;
   }
@@ -158,7 +161,13 @@ final class LogFetcher {
     ReplicaLog log = state.log;
     long firstIndex =
         Math.max(log.getFirstIndex(), Math.min(requestedFirstIndex, log.getLastIndex()));
-    boolean prefixDeleted = firstIndex > 1 && firstIndex == log.getFirstIndex();
+    sendEntries(
+        peer, requestNonce, firstIndex, firstIndex > 1 && firstIndex == log.getFirstIndex());
+  }
+
+  /** A corrupt entry that the archive has counts as deleted, since no peer may have it either. */
+  private void sendEntries(int peer, long requestNonce, long firstIndex, boolean prefixDeleted) {
+    ReplicaLog log = state.log;
     log.readEntries(
         firstIndex,
         Long.MAX_VALUE,
@@ -174,6 +183,11 @@ final class LogFetcher {
                     log.getCommitIndex(),
                     prefixDeleted,
                     entries));
+            return;
+          }
+          long resumeIndex = Math.min(archivedIndex.getAsLong() + 1, log.getCommitIndex());
+          if (firstIndex < resumeIndex && log.getCorruptIndexes().contains(firstIndex)) {
+            sendEntries(peer, requestNonce, resumeIndex, /* prefixDeleted= */ true);
           }
         });
   }

@@ -7,6 +7,7 @@ import com.rubicell.consensus.storage.SnapshotScan;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.disk.Disk;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ final class LogRepair {
   private final ReplicaState state;
   private final Disk disk;
   private final Applier applier;
+  private final LongConsumer archivedIndexListener;
   private int source;
   private long scrubIndex;
 
@@ -30,7 +32,8 @@ final class LogRepair {
   private SnapshotScan snapshotScan = new SnapshotScan(0);
   private boolean scrubbing;
 
-  LogRepair(ReplicaState state, Disk disk, Applier applier) {
+  LogRepair(ReplicaState state, Disk disk, Applier applier, LongConsumer archivedIndexListener) {
+    this.archivedIndexListener = archivedIndexListener;
     this.state = state;
     this.disk = disk;
     this.applier = applier;
@@ -107,8 +110,12 @@ final class LogRepair {
 
   void handleResponse(int peer, EntryRepairResponse response) {
     if (state.log.forgetCorruptEntriesBefore(response.firstAvailableIndex())) {
-      // The archive has these entries, and a snapshot replaces them for the state machine.
+      // The archive has these entries, and a snapshot replaces them and their segments.
       applier.abandonCorruptEntry();
+      archivedIndexListener.accept(response.firstAvailableIndex() - 1);
+      if (applier.getSnapshotIndex() < response.firstAvailableIndex() - 1) {
+        applier.takeSnapshot();
+      }
     }
     List<Entry> entries = response.entries();
     if (entries.isEmpty()

@@ -128,8 +128,16 @@ final class MembershipChange {
               + " does not answer the leader, has not caught up, or lacks disk space");
     }
     int responsive = state.selectReplicas(each -> leadership.isReplicating(each, index));
+    Membership target = Membership.createInitial(voters);
+    // Low disks already refuse new work, and removing one of them may be the remedy.
+    if (leadership.hasDiskSpace()
+        && target.isQuorum(responsive)
+        && !target.isQuorum(responsive & ~state.selectReplicas(leadership::isDiskLow))) {
+      return Optional.of(
+          "no majority of the voters " + state.listReplicas(voters) + " has disk space");
+    }
     boolean hasSuccessor = (voters & current) != 0;
-    return Membership.createInitial(voters).isQuorum(responsive) && hasSuccessor
+    return target.isQuorum(responsive) && hasSuccessor
         ? Optional.empty()
         : Optional.of(
             "no majority of the voters " + state.listReplicas(voters) + " is running and current");

@@ -83,24 +83,29 @@ final class Recovery {
   /**
    * Explains why {@link #trustDisk} must not be called now, or returns empty.
    *
-   * @param undecidedPeerCount see {@link ChainCheck#countUndecidedPeers}
+   * @param undecidedPeers see {@link ChainCheck#selectUndecidedPeers}
    */
-  Optional<String> findTrustRefusal(IntPredicate isReachable, long undecidedPeerCount) {
+  Optional<String> findTrustRefusal(IntPredicate isReachable, int undecidedPeers) {
     if (!isWaitingForPeers()) {
       return Optional.of("it is not waiting for its peers");
     }
     if (state.log.getVoterState().blank()) {
       return Optional.of("it started on an empty disk");
     }
-    int requiredCount = (Integer.bitCount(state.getMembership().newVoters()) - 1) / 2;
-    long peerCount =
-        undecidedPeerCount
-            + answeredPeers.stream()
-                .filter(peer -> isReachable.test(peer) && state.getMembership().hasVoter(peer))
-                .count();
-    return peerCount < requiredCount
-        ? Optional.of(peerCount + " of the " + requiredCount + " required peers have answered it")
-        : Optional.empty();
+    int voters = state.getMembership().getAllVoters();
+    int peers =
+        voters
+            & (undecidedPeers
+                | state.selectReplicas(
+                    peer -> answeredPeers.contains(peer) && isReachable.test(peer)));
+    int requiredCount = Integer.bitCount(voters) / 2;
+    return state.getMembership().isQuorum(peers | 1 << state.self)
+        ? Optional.empty()
+        : Optional.of(
+            Integer.bitCount(peers)
+                + " of the "
+                + Math.max(requiredCount, Integer.bitCount(peers) + 1)
+                + " required peers have answered it");
   }
 
   /** Counts this replica as a member of its recovery quorum, until a recovery starts again. */

@@ -13,7 +13,10 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 5);
@@ -88,11 +91,7 @@ class MembershipTest {
 
   @Test
   void twoVotersRecoverFromEachOtherAndAreTheMinimum() {
-    SimulatedReplica follower = cluster.getPeer(leader, 1);
-    for (int offset = 2; offset < 5; offset++) {
-      cluster.getPeer(leader, offset).losePower();
-      changeVoter(cluster.getPeer(leader, offset), false);
-    }
+    SimulatedReplica follower = shrinkToTwoVoters();
     assertInstanceOf(VoterChange.Refused.class, requestChange(leader, follower, false));
 
     follower.restartWith(new SimulatedDisk(cluster.simulation));
@@ -213,6 +212,84 @@ class MembershipTest {
     cluster.runForMillis(1_000);
 
     assertTrue(tracker.listLinkHealth().getFirst().roundTripMillis().isPresent());
+  }
+
+  @Test
+  void voterIsNotRemovedWhileTheRestLackDiskSpace() {
+    site.forEach(replica -> changeVoter(replica, false));
+    cluster.getPeer(leader, 1).disk.setFreeBytes(500_000);
+    cluster.runForMillis(2_000);
+
+    for (int i = 0; i < 10; i++) {
+      assertInstanceOf(
+          VoterChange.Pending.class, requestChange(leader, cluster.getPeer(leader, 2), false));
+      cluster.runForMillis(100);
+    }
+
+    assertEquals(Admission.OPEN, leader.getJournal().getAdmission());
+  }
+
+  @Test
+  void oneOfTwoVotersCannotResumeAlone() {
+    SimulatedReplica follower = shrinkToTwoVoters();
+    leader.losePower();
+    follower.restart();
+    cluster.runForMillis(5_000);
+
+    assertTrue(follower.getJournal().resumeFromDisk("admin", "test").refusal().isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherHostsOutvoteTheSlowClockOfOneOfTwoVoters(boolean areHostsLate) {
+    List<NodeId> gateways =
+        IntStream.range(0, 4).mapToObj(index -> NodeId.of(NodeRole.GATEWAY, index)).toList();
+    gateways.forEach(
+        gateway ->
+            new LeaderTracker(cluster.simulation.startNode(gateway), cluster.settings)
+                .track(JournalIds.DISPATCH, _ -> {}));
+    SimulatedReplica follower = shrinkToTwoVoters();
+    cluster.runForMillis(5_000);
+
+    cluster.network.isolateNodes(areHostsLate ? gateways : List.of());
+    follower.wallClockOffsetMillis = -4_000;
+    follower.restart();
+    cluster.runForMillis(500);
+    cluster.network.unblockAllLinks();
+
+    for (int round = 0; round < 2; round++) {
+      cluster.runForMillis(round == 0 ? 3_000 : 120_000);
+      long timeMillis = cluster.appendEntry(cluster.waitForLeader()).timeMillis();
+      assertEquals(0, (double) (timeMillis - cluster.simulation.getTimeMillis()), 200);
+    }
+  }
+
+  @Test
+  void emptyVoterRecoversFromItsOnlyPeerPastACorruptArchivedEntry() {
+    SimulatedReplica follower = shrinkToTwoVoters();
+    cluster.commitEntries(300);
+    cluster.runForMillis(1_500);
+    String segment =
+        leader.disk.listFiles().stream()
+            .filter(name -> name.startsWith("segment"))
+            .sorted()
+            .toList()
+            .reversed()
+            .get(1);
+    leader.disk.corruptByte(segment, 20);
+    follower.restartWith(new SimulatedDisk(cluster.simulation));
+    leader.getJournal().setArchivedIndex(leader.getStatus().commitIndex() - 1);
+
+    cluster.runUntil(follower::hasRecovered);
+    cluster.commitEntries(3);
+  }
+
+  private SimulatedReplica shrinkToTwoVoters() {
+    for (int offset = 2; offset < 5; offset++) {
+      cluster.getPeer(leader, offset).losePower();
+      changeVoter(cluster.getPeer(leader, offset), false);
+    }
+    return cluster.getPeer(leader, 1);
   }
 
   private void changeVoter(SimulatedReplica replica, boolean isVoter) {

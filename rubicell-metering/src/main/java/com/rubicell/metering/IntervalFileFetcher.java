@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies absent or corrupt {@link IntervalFile}s from peers, one at a time.
  *
- * <p>A file that every peer reports absent is lost, and searches go on without it. That can only
- * journal a reading a second time, and settlement counts the first.
+ * <p>A file that every other voter reports absent is lost, and searches go on without it. That can
+ * only journal a reading a second time, and settlement counts the first.
  */
 final class IntervalFileFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(IntervalFileFetcher.class);
@@ -30,7 +31,7 @@ final class IntervalFileFetcher {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Environment environment;
-  private final List<NodeId> peers;
+  private final Supplier<List<NodeId>> peers;
   private final Disk disk;
 
   /** The files to fetch, each with the peers that have reported it absent. */
@@ -41,7 +42,7 @@ final class IntervalFileFetcher {
   private @Nullable Cancellable responseTimer;
   private int peerPosition;
 
-  IntervalFileFetcher(Environment environment, List<NodeId> peers, Disk disk) {
+  IntervalFileFetcher(Environment environment, Supplier<List<NodeId>> peers, Disk disk) {
     this.environment = environment;
     this.peers = peers;
     this.disk = disk;
@@ -90,15 +91,20 @@ final class IntervalFileFetcher {
       responseTimer.cancel();
       responseTimer = null;
     }
+    List<NodeId> voters = peers.get();
+    while (!queue.isEmpty() && queue.firstEntry().getValue().containsAll(voters)) {
+      markLost(queue.firstEntry().getKey());
+    }
     if (queue.isEmpty()) {
       return;
     }
     IntervalFile file = queue.firstEntry().getKey();
-    while (queue.firstEntry().getValue().contains(peers.get(peerPosition))) {
-      selectNextPeer();
+    peerPosition %= voters.size();
+    while (queue.firstEntry().getValue().contains(voters.get(peerPosition))) {
+      peerPosition = (peerPosition + 1) % voters.size();
     }
     environment.send(
-        peers.get(peerPosition), new IntervalFileRequest(file.getName(), file.entryIndex()));
+        voters.get(peerPosition), new IntervalFileRequest(file.getName(), file.entryIndex()));
     responseTimer = environment.schedule(RESPONSE_TIMEOUT_NANOS, this::handleTimeout);
   }
 
@@ -107,12 +113,8 @@ final class IntervalFileFetcher {
     if (!queue.isEmpty()) {
       queue.putLast(queue.firstEntry().getKey(), queue.firstEntry().getValue());
     }
-    selectNextPeer();
+    peerPosition++;
     sendNextRequest();
-  }
-
-  private void selectNextPeer() {
-    peerPosition = (peerPosition + 1) % peers.size();
   }
 
   private void handleResponse(NodeId source, IntervalFileResponse response) {
@@ -151,14 +153,18 @@ final class IntervalFileFetcher {
     if (!peersWithoutFile.add(source)) {
       return;
     }
-    if (peersWithoutFile.containsAll(peers)) {
-      queue.remove(file);
-      if (lostFiles.add(file)) {
-        LOGGER.warn(
-            "No replica has {}; a resent reading that it held will be journaled again",
-            file.getName());
-      }
+    if (peersWithoutFile.containsAll(peers.get())) {
+      markLost(file);
     }
     sendNextRequest();
+  }
+
+  private void markLost(IntervalFile file) {
+    queue.remove(file);
+    if (lostFiles.add(file)) {
+      LOGGER.warn(
+          "No replica has {}; a resent reading that it held will be journaled again",
+          file.getName());
+    }
   }
 }

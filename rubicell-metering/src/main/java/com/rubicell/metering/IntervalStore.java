@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -44,7 +45,7 @@ final class IntervalStore {
   private int pendingCheckCount;
   private int scrubPosition;
 
-  IntervalStore(Environment environment, List<NodeId> peers, Disk disk) {
+  IntervalStore(Environment environment, Supplier<List<NodeId>> peers, Disk disk) {
     this.environment = environment;
     this.disk = disk;
     fetcher = new IntervalFileFetcher(environment, peers, disk);

@@ -71,11 +71,11 @@ public final class MeteringStateMachine implements StateMachine {
     this.journal = journal;
     this.periodSeconds = settings.periodSeconds();
     NodeId self = environment.getNodeId();
-    List<NodeId> peers =
-        settings.getMeteringReplicas(self.shard()).stream()
-            .filter(node -> !node.equals(self))
-            .toList();
-    this.store = new IntervalStore(environment, peers, disk);
+    this.store =
+        new IntervalStore(
+            environment,
+            () -> journal.getStatus().voters().stream().filter(node -> !node.equals(self)).toList(),
+            disk);
     this.committedReadings = new CommittedReadings(store, maxGapCount);
     environment.registerHandler(
         IntervalFileRequest.class,

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,7 @@ class IntervalStoreTest {
   void keepsEveryFileUntilItIsPastTheHorizon() {
     Environment environment = simulation.startNode(NodeId.of(NodeRole.METERING, 0));
     disk.attach(environment);
-    var store = new IntervalStore(environment, List.of(), disk);
+    var store = new IntervalStore(environment, List::of, disk);
     long[] keys =
         LongStream.range(0, FILE_COUNT).map(index -> ReadingKeys.createKey(0, 2 * index)).toArray();
     for (int index = 0; index < FILE_COUNT; index++) {
@@ -40,6 +41,33 @@ class IntervalStoreTest {
     simulation.runFor(Duration.ofSeconds(30));
     assertEquals(FILE_COUNT - 1000, countStoredKeys(store, keys));
     assertEquals(FILE_COUNT - 1000, disk.listFiles().size());
+  }
+
+  @Test
+  void givesAFileUpOnceItsLastSilentPeerIsNoVoter() {
+    Environment environment = simulation.startNode(NodeId.parse("metering-0-0"));
+    disk.attach(environment);
+    Environment peer = simulation.startNode(NodeId.parse("metering-0-1"));
+    peer.registerHandler(
+        IntervalFileRequest.class,
+        Set.of(NodeRole.METERING),
+        (source, request) ->
+            peer.send(source, new IntervalFileResponse(request.name(), new byte[0])));
+    var voters = new ArrayList<>(List.of(peer.getNodeId(), NodeId.parse("metering-0-2")));
+    var store = new IntervalStore(environment, () -> voters, disk);
+    long[] keys = {ReadingKeys.createKey(0, 0)};
+    store.addFiles(
+        List.of(IntervalFile.encodeIntervals(LongList.of(keys[0], keys[0] + 1), 1)),
+        /* minSecond= */ 0);
+    simulation.runFor(Duration.ofSeconds(1));
+    disk.listFiles().forEach(disk::delete);
+    simulation.runFor(Duration.ofMinutes(5));
+    assertEquals(0, store.getLostFileCount());
+
+    voters.removeLast();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertEquals(1, store.getLostFileCount());
   }
 
   private int countStoredKeys(IntervalStore store, long[] keys) {

@@ -55,6 +55,7 @@ machine at twice its load. Its batteries are interleaved over regions, which is 
 ## Wrong guesses
 
 - Examining the shares every 2 s seemed free. It would have taken 70 ms a second. A zone is now examined when over 0.5% of its batteries have changed, or after a minute.
-- Deriving regions on demand left 133 ms to a new leader's first instructions. Every replica now derives one region with each entry.
+- Deriving regions on demand left 133 ms to a new leader's first instructions. Every replica then derived one region with each entry, which
+  [a file of zone limits turned into a stall](restriction-cost.md).
 - The first check said that a battery which has opted out follows no setpoint at all, and 11 of 100 seeds failed. A battery that reconnects may hold another gateway's lease, so it gets a
   release: 0 W until the deadline. The checks allow exactly that.

@@ -225,9 +225,7 @@ public final class DispatchStateBenchmark {
         20,
         () -> {
           BookingPlanner planner = createPlanner(state, schedule);
-          return planner.splitBooking(
-              planner.captureBooking(regionIndexes, amendment, PARALLEL).divideProfile(PARALLEL),
-              PARALLEL);
+          return planner.captureBooking(regionIndexes, amendment, PARALLEL).divideProfile(PARALLEL).getResult();
         });
     measureOperation(
         "fleet-wide booking, snapshot on the node thread",

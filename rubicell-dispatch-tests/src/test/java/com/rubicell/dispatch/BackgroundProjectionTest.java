@@ -14,12 +14,17 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.SpanInstruction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The region north has 20 bookings, and each background task of the leader takes 600 ms. */
 class BackgroundProjectionTest {
@@ -97,6 +102,48 @@ class BackgroundProjectionTest {
     assertEquals(
         cluster.listRegions().getFirst().countBatteries(),
         IntColumn.countValues(entry.instruction().regions().getFirst().columns().getFirst()));
+  }
+
+  @Test
+  void dividesABookingAgainIfItsBatteriesAreExcludedMeanwhile() {
+    CompletableFuture<Outcome> booking = startBooking(30_000);
+    cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test",
+            DispatchRequest.BatteryAction.EXCLUDE,
+            IntStream.range(1, 10).mapToObj(i -> "north-" + i).toList()));
+    assertFalse(booking.isDone());
+    assertEquals(
+        RefusalReason.INSUFFICIENT_CAPACITY,
+        assertInstanceOf(DispatchReply.Refused.class, cluster.awaitResult(booking)).reason());
+  }
+
+  /** Only a restriction in the booking's own region causes a second division. */
+  @ParameterizedTest
+  @CsvSource({"south-0, 700", "north-0, 2000"})
+  void acceptsABookingDuringAStreamOfRestrictions(String batteryId, long maxMillis) {
+    long startMillis = fixture.getNowMillis();
+    CompletableFuture<Outcome> booking = startBooking(10_000);
+    for (int i = 0; !booking.isDone(); i++) {
+      var optOut =
+          new Restriction(
+              "away-" + i,
+              "",
+              List.of(batteryId),
+              Optional.empty(),
+              startMillis + 3_600_000,
+              Optional.of(0),
+              Optional.of(0),
+              Optional.empty());
+      var _ =
+          cluster.startCommand(
+              cluster.client,
+              new DispatchRequest.Append(
+                  new RestrictionAddition("administrator:test", List.of(optOut))));
+      cluster.runForMillis(50);
+    }
+    assertInstanceOf(Accepted.class, booking.join());
+    assertTrue(fixture.getNowMillis() - startMillis <= maxMillis);
   }
 
   private CompletableFuture<Outcome> startBooking(long watts) {

@@ -132,6 +132,52 @@ final class RestrictionTest {
   }
 
   @Test
+  void gathersSharesThatALowerLimitLeavesUndeliverable() {
+    requireAdded(createLimit("usual", 0, HOUR_MILLIS, 20_000));
+    requireAdded(createLimit("works", 0, HOUR_MILLIS, 200));
+    fixture.runForMillis(7_000);
+    fixture.requireAccepted(fixture.createRequest("all", 20_200, "north"));
+    fixture.runForMillis(1_000);
+    assertEquals(
+        List.of(0L, 0L, 100L, 100L),
+        IntStream.range(0, 4).mapToObj(i -> fixture.sumPowerWatts("in-" + i)).sorted().toList());
+  }
+
+  @Test
+  void keepsTheSharesOfABookingThatPrecedesALowerLimit() {
+    fixture.connectBattery("in-0", 2_500);
+    fixture.connectBattery("in-1", 2_500);
+    fixture.runForMillis(3_000);
+    requireAdded(createLimit("usual", 0, 2 * HOUR_MILLIS, 20_000));
+    requireAdded(createLimit("works", HOUR_MILLIS / 2 + 15_000, 2 * HOUR_MILLIS, 1_000));
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.of(getTimeMillis() + 85_000),
+            new int[] {0, 40_000},
+            new long[] {40_000, 40_000}));
+    fixture.runForMillis(87_000);
+    assertEquals(40_000, fixture.sumPowerWatts(""));
+    fixture.runForMillis(35_000);
+    assertEquals(40_000, fixture.sumPowerWatts(""));
+  }
+
+  /** The leader visits the regions in turn, so each delay starts with another. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void givesTheSharesToTheZonesOwnRegionDuringAPendingMove(int delayMillis) {
+    fixture.importRows(DispatchFixture.createRows("south", 1), false);
+    requireAdded(createOptOut("away", 0, HOUR_MILLIS, "south-0"));
+    fixture.runForMillis(30_000 - getTimeMillis() % 30_000 + 1_000 + delayMillis);
+    fixture.importRows(List.of(createRow("south-0", "z")), true);
+    requireAdded(createLimit("limit", 0, HOUR_MILLIS, 8_000));
+    assertEquals(28_000, fixture.listRegions().getFirst().exportCapacityWatts());
+  }
+
+  @Test
   void limitsABatteryThatJoinsTheZone() {
     requireAdded(createLimit("limit", 0, HOUR_MILLIS, 8_000));
     fixture.requireAccepted(fixture.createRequest("all", 28_000, "north"));

@@ -83,6 +83,7 @@ final class CommandProcessor {
   private final MarketLeader market;
   private final RulesetPlanner rulesets;
   private final RestrictionCommands restrictions;
+  private final BooleanSupplier isHeld;
   private final ArrayDeque<Item> queue = new ArrayDeque<>();
 
   /** Fleet commands that wait for the end of an import. */
@@ -98,12 +99,15 @@ final class CommandProcessor {
       BooleanSupplier precondition,
       Consumer<DispatchReply> responder) {}
 
+  /** While {@code isHeld} is true, no command or step starts that could outdate a booking. */
   CommandProcessor(
       LeaderLog log,
       DispatchState state,
       ClusterSettings settings,
       MarketLeader market,
-      RulesetPlanner rulesets) {
+      RulesetPlanner rulesets,
+      BooleanSupplier isHeld) {
+    this.isHeld = isHeld;
     this.market = market;
     this.rulesets = rulesets;
     this.log = log;
@@ -132,6 +136,9 @@ final class CommandProcessor {
 
   /** Starts the next command or import step, unless one is in progress. */
   void processQueue() {
+    if (isHeld.getAsBoolean()) {
+      return;
+    }
     if (!isBusy && state.getRestrictions().hasPendingParts()) {
       pauseForOtherTasks(
           () ->

@@ -264,7 +264,7 @@ final class InstructionDecision {
             : null;
     Splitter.Result result =
         division != null
-            ? createPlanner().splitBooking(division, loop)
+            ? division.getResult()
             : context.splitter().splitInstruction(regionIndexes, profile);
     if (result instanceof Splitter.Infeasible infeasible) {
       return createCapacityRefusal(infeasible, regionIndexes, profile.getSpan());

@@ -80,6 +80,8 @@ public final class InstructionProcessor {
    */
   private final Map<String, Boolean> isDecidedByPredecessorId = new LinkedHashMap<>();
 
+  private boolean isRepeatingDivision;
+
   InstructionProcessor(
       LeaderLog log,
       DispatchState state,
@@ -142,13 +144,20 @@ public final class InstructionProcessor {
     }
     var cost = new Cost(0, decision.countProjectionSteps(), log.getMonotonicNanos() - startNanos);
     ParallelLoop loop = context.splitter().getParallelLoop();
+    isRepeatingDivision = item.getDivision().isPresent();
     log.computeInBackground(
         () -> snapshot.get().divideProfile(loop),
         division -> {
+          isRepeatingDivision = false;
           item.setDivision(division);
           completion.run();
         });
     return Optional.of(cost);
+  }
+
+  /** Returns whether a booking is being divided again, because its inputs changed meanwhile. */
+  boolean isRepeatingDivision() {
+    return isRepeatingDivision;
   }
 
   /**

@@ -7,7 +7,7 @@ import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionGuarantee;
 import com.rubicell.model.dispatch.ZoneChange;
-import com.rubicell.model.dispatch.ZoneShares;
+import com.rubicell.model.dispatch.ZoneSharesBatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +138,8 @@ final class RestrictionChecker {
           }
         }
       }
-      case ZoneShares _ -> context.statistics().incrementCount("restrictions: changes of shares");
+      case ZoneSharesBatch _ ->
+          context.statistics().incrementCount("restrictions: changes of shares");
       default -> {}
     }
   }

@@ -29,8 +29,7 @@ public final class EveningRestrictions {
     int usedZoneCount = Math.ceilDiv(zoneCount, fleet.getRegionCount()) * fleet.getRegionCount();
     int[] indexes = IntStream.range(0, fleet.getBatteryCount()).toArray();
     fleet
-        .getZones()
-        .applyChange(
+.applyZoneChange(
             new ZoneChange(
                 "",
                 indexes,
@@ -55,12 +54,12 @@ public final class EveningRestrictions {
 
   public void applyRestrictions() {
     state.getRestrictions().applyAddition(HEADER, addition);
-    proposeShares().forEach(state.getRestrictions()::applyShares);
+    proposeShares().forEach(state.getRestrictions().getShares()::applyShares);
   }
 
-  /** Derives the restrictions of every region anew, as a new leader does. */
+  /** Derives the restrictions of every region anew, as a leader does after a change. */
   public List<RegionRestrictions> deriveRegions() {
-    state.getRestrictions().handleDepartures();
+    state.getRestrictions().handleDepartures(new int[0]);
     return IntStream.range(0, state.getRegionCount())
         .mapToObj(state.getRestrictions()::getRegion)
         .toList();
@@ -70,10 +69,8 @@ public final class EveningRestrictions {
   public List<ZoneShares> proposeShares() {
     List<ZoneShares> proposals = new ArrayList<>();
     for (int regionIndex = 0; regionIndex < state.getRegionCount(); regionIndex++) {
-      var planner = new SharePlanner(state, regionIndex, 0);
-      for (var zone : state.getRestrictions().getRegion(regionIndex).listLimitedZones(0)) {
-        planner.proposeShares(zone).ifPresent(proposals::add);
-      }
+      var zones = state.getRestrictions().getRegion(regionIndex).listLimitedZones(0);
+      proposals.addAll(new SharePlanner(state, regionIndex, zones, 0).proposeShares());
     }
     return proposals;
   }

@@ -174,11 +174,10 @@ class SplitterTest {
         var profile = new Profile(60_000, offsetsMillis, watts);
         Splitter.Result result =
             isBooking
-                ? planner.splitBooking(
-                    planner
-                        .captureBooking(regionIndexes, profile, ParallelLoop.SEQUENTIAL)
-                        .divideProfile(ParallelLoop.SEQUENTIAL),
-                    ParallelLoop.SEQUENTIAL)
+                ? planner
+                    .captureBooking(regionIndexes, profile, ParallelLoop.SEQUENTIAL)
+                    .divideProfile(ParallelLoop.SEQUENTIAL)
+                    .getResult()
                 : splitter.splitInstruction(regionIndexes, profile);
         if (result instanceof Splitter.Feasible(List<RegionSplit> splits)) {
           long[] totalWatts = new long[watts.length];

@@ -12,7 +12,9 @@ import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.ReserveChange;
+import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
@@ -22,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -32,6 +35,7 @@ public final class Fleet {
   private final BatteryTable batteries;
   private final ExclusionTimers exclusionTimers;
   private final ZoneTable zones;
+  private final ZoneMembers zoneMembers = new ZoneMembers();
   private final HouseholdTable households;
 
   /** The exclusion of each id whose enrolment a restore has lost. */
@@ -48,6 +52,9 @@ public final class Fleet {
 
   /** Moves and retirements that are journaled but not yet in effect, in journal order. */
   private final ArrayDeque<PlannedChange> plannedChanges = new ArrayDeque<>();
+
+  /** Counts the batteries whose planned moves are between each pair of regions. */
+  private final List<Int2IntRBTreeMap> arrivalCountBySourceByRegion = new ArrayList<>();
 
   private final BitSet retiredIndexes = new BitSet();
 
@@ -90,6 +97,7 @@ public final class Fleet {
     for (int i = 0; i < snapshot.regionIds().size(); i++) {
       addRegion(snapshot.regionIds().get(i), snapshot.regionStates().get(i));
     }
+    zones = new ZoneTable(snapshot.zones());
     var indexes = IntStream.range(0, Integer.MAX_VALUE).iterator();
     batteries =
         new BatteryTable(
@@ -100,7 +108,6 @@ public final class Fleet {
               indexBattery(battery, indexes.nextInt());
             });
     isBatching = snapshot.isBatching();
-    zones = new ZoneTable(snapshot.zones());
     households = new HouseholdTable(snapshot.householdPages());
     exclusionTimers = new ExclusionTimers(snapshot.exclusionExpiries());
     for (int index = 0; index < snapshot.reserveWattHours().length; index++) {
@@ -267,6 +274,32 @@ public final class Fleet {
     return zones;
   }
 
+  public void applyZoneChange(ZoneChange change) {
+    zones.applyChange(change);
+    for (int index : change.batteryIndexes()) {
+      indexBattery(getBattery(index), index);
+    }
+  }
+
+  /** Returns the batteries of each of the region's zones. */
+  public List<ZoneMembers.Group> getZoneGroups(int regionIndex) {
+    return zoneMembers.getGroups(regionIndex, batteryIndexesByRegion.get(regionIndex)::getInt);
+  }
+
+  /** Returns the regions that have a battery of the zone, in ascending order. */
+  public int[] listZoneRegionIndexes(String zoneId) {
+    return zoneMembers.listRegionIndexes(zones.findNumber(zoneId));
+  }
+
+  /** Returns the region that the zone has once every planned move is in effect. */
+  public OptionalInt findPlannedRegionIndex(String zoneId) {
+    return zones
+        .streamBatteryIndexes(zoneId)
+        .map(index -> getBattery(index).plannedRegionIndex())
+        .filter(regionIndex -> regionIndex != Battery.NO_REGION)
+        .findFirst();
+  }
+
   public HouseholdTable getHouseholds() {
     return households;
   }
@@ -325,11 +358,9 @@ public final class Fleet {
         : OptionalLong.of(plannedChanges.getLast().effectivePeriod());
   }
 
-  /** Returns the other regions from which batteries may be planned to move to a region. */
+  /** Returns the other regions from which batteries are planned to move to a region, in order. */
   public int[] listSourceIndexes(int regionIndex) {
-    return IntStream.range(0, getRegion(regionIndex).hasPlannedTransfer() ? regions.size() : 0)
-        .filter(index -> index != regionIndex && getRegion(index).hasPlannedTransfer())
-        .toArray();
+    return arrivalCountBySourceByRegion.get(regionIndex).keySet().toIntArray();
   }
 
   /** Returns the first period of the battery's retirement, which must be journaled. */
@@ -409,6 +440,7 @@ public final class Fleet {
         int offset = getRegion(regionIndex).getOffsetCount();
         int ownUseValue = source.getOwnUse().getValue(battery.regionOffset());
         source.vacateOffset(battery.regionOffset());
+        zoneMembers.setZone(battery.regionIndex(), battery.regionOffset(), 0);
         putBattery(index, battery.withPosition(regionIndex, offset, entryIndex));
         getRegion(regionIndex).copyAvailability(offset, source, battery.regionOffset());
         getRegion(regionIndex).getOwnUse().setValue(offset, ownUseValue);
@@ -445,6 +477,10 @@ public final class Fleet {
       indexes.add(0);
     }
     indexes.set(battery.regionOffset(), batteryIndex);
+    zoneMembers.setZone(
+        battery.regionIndex(),
+        battery.regionOffset(),
+        battery.retired() ? 0 : zones.getNumber(batteryIndex));
   }
 
   private void countTransfer(Battery battery, int increment) {
@@ -452,6 +488,10 @@ public final class Fleet {
       getRegion(battery.regionIndex()).addPlannedTransfers(increment);
       if (battery.plannedRegionIndex() != Battery.NO_REGION) {
         getRegion(battery.plannedRegionIndex()).addPlannedTransfers(increment);
+        Int2IntRBTreeMap counts = arrivalCountBySourceByRegion.get(battery.plannedRegionIndex());
+        if (counts.mergeInt(battery.regionIndex(), increment, Integer::sum) == 0) {
+          counts.remove(battery.regionIndex());
+        }
       }
     }
   }
@@ -459,6 +499,7 @@ public final class Fleet {
   private void addRegion(String regionId, byte[] states) {
     indexByRegionId.put(regionId, regions.size());
     batteryIndexesByRegion.add(new IntArrayList());
+    arrivalCountBySourceByRegion.add(new Int2IntRBTreeMap());
     regions.add(new Region(regionId, states));
   }
 

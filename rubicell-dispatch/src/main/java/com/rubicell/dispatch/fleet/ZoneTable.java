@@ -51,6 +51,10 @@ public final class ZoneTable {
     return zoneIds.get(getNumber(batteryIndex));
   }
 
+  public String getZoneIdByNumber(int number) {
+    return zoneIds.get(number);
+  }
+
   /** Returns the id of the zone that equals {@code zoneId}, ignoring letter case. */
   public Optional<String> findSpelling(String zoneId) {
     return Optional.ofNullable(numberByZoneId.get(zoneId)).map(zoneIds::get);
@@ -61,7 +65,7 @@ public final class ZoneTable {
     return batteryIndexesByNumber.get(findNumber(zoneId)).intStream();
   }
 
-  public void applyChange(ZoneChange change) {
+  void applyChange(ZoneChange change) {
     var formerNumbers = new IntRBTreeSet();
     for (int i = 0; i < change.batteryIndexes().length; i++) {
       int index = change.batteryIndexes()[i];

@@ -44,11 +44,7 @@ public final class ZoneValidator {
   }
 
   private Optional<String> findRegionId(String zoneId) {
-    return fleet
-        .getZones()
-        .streamBatteryIndexes(zoneId)
-        .map(index -> fleet.getBattery(index).plannedRegionIndex())
-        .filter(regionIndex -> regionIndex != Battery.NO_REGION)
+    return fleet.findPlannedRegionIndex(zoneId).stream()
         .mapToObj(regionIndex -> fleet.getRegion(regionIndex).getRegionId())
         .findFirst();
   }

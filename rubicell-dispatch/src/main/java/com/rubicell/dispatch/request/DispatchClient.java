@@ -382,6 +382,7 @@ public final class DispatchClient {
           RESTRICTION_END,
           RESTRICTION_PARTS,
           ZONE_SHARES,
+          ZONE_SHARES_BATCH,
           RESTRICTION_GUARANTEE,
           FLEET_CHANGE_BATCHING,
           EXCLUSION_BY_ID,

@@ -4,7 +4,6 @@ import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Region;
-import com.rubicell.dispatch.restriction.RegionRestrictions.Zone;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
@@ -17,8 +16,6 @@ import com.rubicell.protocol.ClusterSettings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the setpoints that precede a change of restrictions or shares into line with it, during
  * one leadership. Every later split obeys it by construction. Once the older setpoints are
- * replaced, it journals the guarantee, and once their leases have ended, it lends what a lower
- * share has freed. See journal/restrictions.md.
+ * replaced, it journals the guarantee, and tells the {@link ShareLender} when their leases end. See
+ * journal/restrictions.md.
  */
 public final class RestrictionEnforcer {
   /** Each region is visited once in this many ticks, unless a guarantee is awaited. */
@@ -35,8 +32,8 @@ public final class RestrictionEnforcer {
 
   private static final int BATTERIES_PER_TIME_SLICE = 60_000;
 
-  /** Examining the share of a battery takes as long as verifying the setpoints of this many. */
-  private static final long EXAMINATION_COST_FACTOR = 10;
+  /** Verifying the setpoint of a battery takes as long as deriving this many rows. */
+  private static final long ROWS_PER_BATTERY = 4;
 
   private static final long SHARE_INTERVAL_MILLIS = 2_000;
 
@@ -47,6 +44,7 @@ public final class RestrictionEnforcer {
   private final DispatchState state;
   private final ResplitPlanner resplits;
   private final ReserveHolder reserves;
+  private final ShareLender lender;
   private final LongFunction<BookingPlanner> plannerSource;
   private final LongSupplier monotonicClock;
 
@@ -54,10 +52,11 @@ public final class RestrictionEnforcer {
   private final long leaseMillis;
 
   private final List<RegionProgress> progressByRegion = new ArrayList<>();
-  private final Map<String, Loan> loanByZoneId = new TreeMap<>();
   private @Nullable Round round;
   private long lastGuaranteeIndex;
   private int nextRegionIndex;
+
+  /** The work that exceeds one time slice delays the following ones. */
   private long slicedBatteryCount;
 
   private static final class RegionProgress {
@@ -86,16 +85,6 @@ public final class RestrictionEnforcer {
     private long shareMillis;
   }
 
-  /** The last change of a zone's shares. A new leader assumes that one has just been made. */
-  private static final class Loan {
-    private long entryIndex = 1;
-    private boolean isVerified;
-    private long leaseEndNanos;
-
-    /** Null until an examination has found the shares to be good. */
-    private @Nullable ZoneSample sample;
-  }
-
   /** The work towards the guarantee of the restrictions up to {@code lastIndex}. */
   private record Round(long lastIndex, BitSet finishedRegions, List<EnergyDeficit> atRisk) {}
 
@@ -112,6 +101,7 @@ public final class RestrictionEnforcer {
     this.state = state;
     this.resplits = resplits;
     this.reserves = reserves;
+    lender = new ShareLender(log, state, monotonicClock);
     this.plannerSource = plannerSource;
     this.monotonicClock = monotonicClock;
     leaseMillis = settings.holdTimeoutSeconds() * 1000L + settings.deliveryWindowMillis();
@@ -135,7 +125,7 @@ public final class RestrictionEnforcer {
     }
     long timeMillis = log.getTimeMillis();
     int visitCount = round == null ? Math.ceilDiv(regionCount, TICKS_PER_CYCLE) : regionCount;
-    slicedBatteryCount = 0;
+    slicedBatteryCount = Math.max(0, slicedBatteryCount - BATTERIES_PER_TIME_SLICE);
     for (int i = 0;
         i < visitCount && slicedBatteryCount < BATTERIES_PER_TIME_SLICE && log.canUseReserve();
         i++) {
@@ -143,6 +133,7 @@ public final class RestrictionEnforcer {
       nextRegionIndex = regionIndex + 1;
       visitRegion(regionIndex, timeMillis);
     }
+    lender.handleTick();
     if (round != null
         && round.finishedRegions().cardinality() == regionCount
         && log.canUseReserve()) {
@@ -169,8 +160,7 @@ public final class RestrictionEnforcer {
       progress.presentLimits = presentLimits;
       region.markChanged();
     }
-    List<Zone> zones = restrictions.listLimitedZones(timeMillis);
-    boolean hasAllShares = zones.stream().allMatch(zone -> zone.shares() != null);
+    boolean hasAllShares = restrictions.hasAllShares(timeMillis);
     if (progress.isVerified && restrictions != progress.restrictions && hasAllShares) {
       progress.restrictions = restrictions;
       progress.stateIndex = log.getAppliedIndex();
@@ -191,14 +181,15 @@ public final class RestrictionEnforcer {
     }
     if (!hasAllShares || timeMillis - progress.shareMillis >= SHARE_INTERVAL_MILLIS) {
       progress.shareMillis = timeMillis;
-      updateShares(regionIndex, progress, zones, timeMillis);
+      lender.requestExamination(regionIndex, progress.verifiedIndex, progress.leaseEndNanos);
     }
     if (round != null
         && progress.verifiedIndex >= round.lastIndex()
         && !round.finishedRegions().get(regionIndex)) {
       round.finishedRegions().set(regionIndex);
-      addBookingsAtRisk(round, regionIndex, restrictions, timeMillis);
+      addBookingsAtRisk(round, regionIndex, timeMillis);
     }
+    slicedBatteryCount += restrictions.takeComputedRowCount() / ROWS_PER_BATTERY;
   }
 
   /** A battery that has joined or left may hold a lease that the region's setpoints do not show. */
@@ -238,53 +229,23 @@ public final class RestrictionEnforcer {
     resplits.replaceAssignment(assignment, timeMillis);
   }
 
-  private void updateShares(
-      int regionIndex, RegionProgress progress, List<Zone> zones, long timeMillis) {
-    Region region = state.getFleet().getRegion(regionIndex);
-    var planner = new SharePlanner(state, regionIndex, timeMillis);
-    for (Zone zone : zones) {
-      Loan loan = loanByZoneId.computeIfAbsent(zone.zoneId(), _ -> new Loan());
-      boolean ownsShares = zone.shares() != null && zone.shares().regionIndex() == regionIndex;
-      if (ownsShares && !loan.isVerified && progress.verifiedIndex >= loan.entryIndex) {
-        loan.isVerified = true;
-        loan.leaseEndNanos = progress.leaseEndNanos;
-      }
-      boolean canChange =
-          ownsShares
-              ? loan.isVerified
-                  && monotonicClock.getAsLong() - loan.leaseEndNanos >= 0
-                  && log.admitsRecurringEntries()
-              : loan.entryIndex <= log.getAppliedIndex();
-      if (canChange
-          && log.canUseReserve()
-          && (loan.sample == null
-              || loan.sample.isOutdated(zone, region, progress.presentLimits, timeMillis))) {
-        slicedBatteryCount += EXAMINATION_COST_FACTOR * zone.offsets().length;
-        loan.sample = ZoneSample.createSample(zone, region, progress.presentLimits, timeMillis);
-        planner
-            .proposeShares(zone)
-            .ifPresent(
-                shares -> {
-                  loan.entryIndex = log.appendEntry(shares, timeMillis);
-                  loan.isVerified = false;
-                  loan.sample = null;
-                });
-      }
-    }
-  }
-
   /** A restriction can take power from a span that it overlaps, and energy from a later one. */
-  private void addBookingsAtRisk(
-      Round present, int regionIndex, RegionRestrictions restrictions, long timeMillis) {
+  private void addBookingsAtRisk(Round present, int regionIndex, long timeMillis) {
+    BookingPlanner planner = plannerSource.apply(timeMillis);
+    List<Schedule.Level> levels = planner.getLevels(regionIndex);
+    if (levels.isEmpty()) {
+      return;
+    }
     long firstMillis =
-        restrictions
-            .streamRestrictions()
+        state
+            .getRestrictions()
+            .getIndex()
+            .streamRegionNodes(regionIndex)
+            .map(node -> node.stored)
             .filter(stored -> !stored.isGuaranteed() && stored.index() <= present.lastIndex())
             .mapToLong(stored -> Math.max(timeMillis, stored.startMillis()))
             .min()
             .orElse(Span.INFINITE_MILLIS);
-    BookingPlanner planner = plannerSource.apply(timeMillis);
-    List<Schedule.Level> levels = planner.getLevels(regionIndex);
     int firstPosition = Schedule.findPosition(levels, firstMillis);
     if (firstPosition < levels.size()) {
       slicedBatteryCount += state.getBatteryCount(regionIndex);

@@ -3,8 +3,10 @@ package com.rubicell.dispatch.restriction;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.LimitTiers;
+import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
@@ -12,15 +14,15 @@ import com.rubicell.model.dispatch.RestrictionGuarantee;
 import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.ZoneShares;
+import com.rubicell.model.dispatch.ZoneSharesBatch;
 import com.rubicell.protocol.RecordCodec;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -33,45 +35,38 @@ public final class RestrictionLedger {
   /** An ended restriction is kept this long, so that a repeated request has the same answer. */
   private static final long RETENTION_MILLIS = 24 * 3_600_000L;
 
-  private static final int MAX_EXPIRY_COUNT_PER_ENTRY = 500;
+  /** The restrictions and battery ids that expire before one entry, unless one has more. */
+  private static final int MAX_EXPIRY_ID_COUNT = 1_000;
+
   private static final int GUARANTEE_RESTRICTION_COUNT = 1_000;
 
   private final Fleet fleet;
   private final NavigableMap<String, Node> nodeById = new TreeMap<>();
-  private final NavigableSet<Node> nodesByEnd =
-      new TreeSet<>(
-          Comparator.comparingLong((Node node) -> node.stored.endMillis())
-              .thenComparing(node -> node.stored.getId()));
-  private final Map<String, List<Node>> nodesByZoneId = new TreeMap<>();
-  private final Int2ObjectOpenHashMap<List<Node>> nodesByBatteryIndex =
-      new Int2ObjectOpenHashMap<>();
-
-  /**
-   * Includes the keys of {@link #nodesByBatteryIndex}. It saves a cache miss for each other one.
-   */
-  private final BitSet namedBatteries = new BitSet();
-
-  /** The restrictions that name a battery whose enrolment a restore has lost. */
-  private final Map<String, List<Node>> nodesByUnknownBatteryId = new TreeMap<>();
+  private final NavigableSet<Node> nodesByEnd = new TreeSet<>(Node.END_ORDER);
+  private final RestrictionIndex index;
+  private final ShareLedger shares;
 
   /** In journal order. */
   private final ArrayDeque<Node> unguaranteedNodes = new ArrayDeque<>();
 
-  private final Map<String, ZoneShares> sharesByZoneId = new TreeMap<>();
-
-  /** Derived on demand. It is not replicated state. */
-  private final Map<Integer, RegionRestrictions> restrictionsByRegion = new TreeMap<>();
+  /** Only a leader derives these, on demand. They are not replicated state. */
+  private final RegionTable<RegionRestrictions> restrictionsByRegion = new RegionTable<>();
 
   /** The parts that a leader must still append. */
   private RestrictionParts pendingParts;
 
   private long byteCount;
-  private long additionCount;
   private int reserveCount;
-  private int nextRegionIndex;
 
   /** The present value of one restriction, which all indexes share. */
   static final class Node {
+    static final Comparator<Node> END_ORDER =
+        Comparator.comparingLong((Node node) -> node.stored.endMillis())
+            .thenComparing(node -> node.stored.getId());
+
+    /** The regions in which it names, or has named, a battery. */
+    final IntArrayList regionIndexes = new IntArrayList(1);
+
     StoredRestriction stored;
 
     Node(StoredRestriction stored) {
@@ -82,32 +77,39 @@ public final class RestrictionLedger {
   public record Snapshot(
       List<StoredRestriction> restrictions,
       List<ZoneShares> shares,
-      RestrictionParts pendingParts) {
+      RestrictionParts pendingParts,
+      @Since(7) List<ZoneSharesBatch> stagedShares) {
     public static final Snapshot EMPTY =
-        new Snapshot(List.of(), List.of(), new RestrictionParts(false, List.of()));
+        new Snapshot(List.of(), List.of(), new RestrictionParts(false, List.of()), List.of());
   }
 
   public RestrictionLedger(Fleet fleet, Snapshot snapshot) {
     this.fleet = fleet;
+    index = new RestrictionIndex(fleet);
+    shares = new ShareLedger(index::markZoneChanged);
     pendingParts = snapshot.pendingParts();
     snapshot.restrictions().stream()
         .sorted(Comparator.comparingLong(StoredRestriction::index))
         .forEach(this::addNode);
-    snapshot.shares().forEach(this::applyShares);
+    snapshot.shares().forEach(shares::applyShares);
+    snapshot.stagedShares().forEach(shares::applyBatch);
   }
 
   public Snapshot captureSnapshot() {
     return new Snapshot(
-        streamRestrictions("").toList(), List.copyOf(sharesByZoneId.values()), pendingParts);
+        streamRestrictions("").toList(),
+        shares.listShares(),
+        pendingParts,
+        shares.listStagedParts());
   }
 
   public boolean isEmpty() {
     return nodeById.isEmpty();
   }
 
-  /** Counts the additions that this object has applied. It is not replicated state. */
-  public long getAdditionCount() {
-    return additionCount;
+  /** Counts the restrictions that this object has added to a region. It is not replicated state. */
+  public long getAdditionCount(int regionIndex) {
+    return index.getAdditionCount(regionIndex);
   }
 
   /** Returns whether a retained restriction has a reserve. */
@@ -150,12 +152,14 @@ public final class RestrictionLedger {
     long previousIndex = 0;
     int count = 0;
     for (Node node : unguaranteedNodes) {
-      long index = node.stored.index();
-      if (index != previousIndex && index <= lastIndex && count >= GUARANTEE_RESTRICTION_COUNT) {
+      long entryIndex = node.stored.index();
+      if (entryIndex != previousIndex
+          && entryIndex <= lastIndex
+          && count >= GUARANTEE_RESTRICTION_COUNT) {
         indexes.add(previousIndex);
         count = 0;
       }
-      previousIndex = index;
+      previousIndex = entryIndex;
       count++;
     }
     return indexes;
@@ -187,29 +191,22 @@ public final class RestrictionLedger {
                 .toList());
   }
 
-  boolean isGuaranteedThrough(long index) {
-    return unguaranteedNodes.isEmpty() || unguaranteedNodes.getFirst().stored.index() > index;
+  boolean isGuaranteedThrough(long entryIndex) {
+    return unguaranteedNodes.isEmpty() || unguaranteedNodes.getFirst().stored.index() > entryIndex;
   }
 
-  Optional<ZoneShares> findShares(String zoneId) {
-    return Optional.ofNullable(sharesByZoneId.get(zoneId));
+  public ShareLedger getShares() {
+    return shares;
   }
 
-  List<Node> getZoneNodes(String zoneId) {
-    return nodesByZoneId.getOrDefault(zoneId, List.of());
-  }
-
-  List<Node> getBatteryNodes(int batteryIndex) {
-    return namedBatteries.get(batteryIndex)
-        ? nodesByBatteryIndex.getOrDefault(batteryIndex, List.of())
-        : List.of();
+  RestrictionIndex getIndex() {
+    return index;
   }
 
   /** Returns an object that is replaced whenever the region's restrictions may have changed. */
   public RegionRestrictions getRegion(int regionIndex) {
     RegionRestrictions region = restrictionsByRegion.get(regionIndex);
-    if (region == null
-        || region.getOffsetCount() != fleet.getRegion(regionIndex).getOffsetCount()) {
+    if (region == null || region.getChangeCount() != index.getChangeCount(regionIndex)) {
       region = new RegionRestrictions(this, fleet, regionIndex);
       restrictionsByRegion.put(regionIndex, region);
     }
@@ -234,14 +231,13 @@ public final class RestrictionLedger {
   }
 
   public void applyAddition(EntryHeader header, RestrictionAddition addition) {
-    additionCount++;
     long timeMillis = header.timeMillis();
     // Shares that no limit uses may be out of date, and the first ones need not wait for a lease.
     addition.restrictions().stream()
         .map(Restriction::zoneId)
         .distinct()
         .filter(zoneId -> !hasZoneLimitAfter(zoneId, timeMillis))
-        .forEach(sharesByZoneId::remove);
+        .forEach(shares::removeShares);
     for (Restriction restriction : addition.restrictions()) {
       Optional.ofNullable(nodeById.get(restriction.restrictionId())).ifPresent(this::removeNode);
       addNode(
@@ -263,9 +259,8 @@ public final class RestrictionLedger {
       Node node = nodeById.get(restrictionId);
       if (node != null && node.stored.endMillis() > header.timeMillis()) {
         nodesByEnd.remove(node);
-        node.stored = node.stored.withEnd(header.timeMillis());
+        index.endNode(node, header.timeMillis());
         nodesByEnd.add(node);
-        invalidateRegions(node.stored.restriction());
         ended.add(node.stored);
       }
     }
@@ -286,51 +281,40 @@ public final class RestrictionLedger {
     return guaranteed;
   }
 
-  public void applyShares(ZoneShares shares) {
-    sharesByZoneId.put(shares.zoneId(), shares);
-    invalidateZone(shares.zoneId());
-  }
-
   /** Call it after batteries have changed zones. */
   public void handleZoneChange(int[] batteryIndexes) {
-    Arrays.stream(batteryIndexes).forEach(this::invalidateRegion);
+    index.handleZoneChange(batteryIndexes);
   }
 
   /** Call it after batteries have left their regions. */
-  public void handleDepartures() {
-    restrictionsByRegion.clear();
+  public void handleDepartures(int[] batteryIndexes) {
+    index.handleDepartures(batteryIndexes);
   }
 
-  /** Call it after batteries were enrolled. */
-  public void handleEnrolment() {
-    Map<String, List<Node>> unknownNodes = new TreeMap<>(nodesByUnknownBatteryId);
-    nodesByUnknownBatteryId.clear();
-    unknownNodes.forEach((batteryId, nodes) -> getOrCreateBatteryNodes(batteryId).addAll(nodes));
+  /** Call it after the batteries were enrolled. */
+  public void handleEnrolment(Enrolment enrolment) {
+    enrolment.batteries().forEach(battery -> index.handleEnrolment(battery.batteryId()));
   }
 
-  /**
-   * Call it before each entry. It also derives one region, so that a new leader's first
-   * instructions need not derive them all.
-   */
+  /** Call it before each entry. */
   public void advanceTime(long timeMillis) {
-    if (!isEmpty() && fleet.getRegionCount() > 0) {
-      nextRegionIndex = (nextRegionIndex + 1) % fleet.getRegionCount();
-      getSetpointLimits(nextRegionIndex, new Span(timeMillis, timeMillis));
-    }
-    for (int count = 0;
-        count < MAX_EXPIRY_COUNT_PER_ENTRY
-            && !nodesByEnd.isEmpty()
-            && nodesByEnd.first().stored.endMillis() <= timeMillis - RETENTION_MILLIS;
-        count++) {
-      removeNode(nodesByEnd.first());
+    int idCount = 0;
+    while (idCount < MAX_EXPIRY_ID_COUNT
+        && !nodesByEnd.isEmpty()
+        && nodesByEnd.first().stored.endMillis() <= timeMillis - RETENTION_MILLIS) {
+      Node node = nodesByEnd.first();
+      idCount += 1 + node.stored.restriction().batteryIds().size();
+      removeNode(node);
     }
   }
 
   private boolean hasZoneLimitAfter(String zoneId, long timeMillis) {
-    return getZoneNodes(zoneId).stream()
-        .map(node -> node.stored)
-        .anyMatch(
-            stored -> stored.endMillis() > timeMillis && stored.restriction().hasPowerLimit());
+    for (Node node : index.getZoneNodes(zoneId).reversed()) {
+      if (node.stored.endMillis() <= timeMillis || node.stored.restriction().hasPowerLimit()) {
+        return node.stored.endMillis() > timeMillis;
+      }
+    }
+    return false;
   }
 
   private void addNode(StoredRestriction stored) {
@@ -341,13 +325,9 @@ public final class RestrictionLedger {
     if (!stored.isGuaranteed()) {
       unguaranteedNodes.add(node);
     }
-    if (!restriction.zoneId().isEmpty()) {
-      nodesByZoneId.computeIfAbsent(restriction.zoneId(), _ -> new ArrayList<>()).add(node);
-    }
-    restriction.batteryIds().forEach(batteryId -> getOrCreateBatteryNodes(batteryId).add(node));
+    index.addNode(node);
     byteCount += computeByteCount(stored.caller(), restriction);
     reserveCount += restriction.reserveWattHours().isPresent() ? 1 : 0;
-    invalidateRegions(restriction);
   }
 
   private void removeNode(Node node) {
@@ -357,50 +337,11 @@ public final class RestrictionLedger {
     if (!node.stored.isGuaranteed()) {
       unguaranteedNodes.remove(node);
     }
-    List<Node> zoneNodes = nodesByZoneId.get(restriction.zoneId());
-    if (zoneNodes != null && zoneNodes.remove(node) && zoneNodes.isEmpty()) {
-      nodesByZoneId.remove(restriction.zoneId());
-      sharesByZoneId.remove(restriction.zoneId());
-    }
-    for (String batteryId : restriction.batteryIds()) {
-      List<Node> nodes = getOrCreateBatteryNodes(batteryId);
-      nodes.remove(node);
-      if (nodes.isEmpty()) {
-        nodesByBatteryIndex.remove(fleet.findBatteryIndex(batteryId));
-        nodesByUnknownBatteryId.remove(batteryId);
-      }
+    index.removeNode(node);
+    if (index.getZoneNodes(restriction.zoneId()).isEmpty()) {
+      shares.removeShares(restriction.zoneId());
     }
     byteCount -= computeByteCount(node.stored.caller(), restriction);
     reserveCount -= restriction.reserveWattHours().isPresent() ? 1 : 0;
-    invalidateRegions(restriction);
-  }
-
-  private List<Node> getOrCreateBatteryNodes(String batteryId) {
-    int index = fleet.findBatteryIndex(batteryId);
-    if (index < 0) {
-      return nodesByUnknownBatteryId.computeIfAbsent(batteryId, _ -> new ArrayList<>(1));
-    }
-    namedBatteries.set(index);
-    return nodesByBatteryIndex.computeIfAbsent(index, _ -> new ArrayList<>(1));
-  }
-
-  private void invalidateRegions(Restriction restriction) {
-    if (!restriction.zoneId().isEmpty()) {
-      invalidateZone(restriction.zoneId());
-    }
-    for (int i = 0; i < restriction.batteryIds().size() && !restrictionsByRegion.isEmpty(); i++) {
-      invalidateRegion(fleet.findBatteryIndex(restriction.batteryIds().get(i)));
-    }
-  }
-
-  private void invalidateZone(String zoneId) {
-    int number = fleet.getZones().findNumber(zoneId);
-    restrictionsByRegion.values().removeIf(region -> region.hasZone(number));
-  }
-
-  private void invalidateRegion(int batteryIndex) {
-    if (batteryIndex >= 0 && !restrictionsByRegion.isEmpty()) {
-      restrictionsByRegion.remove(fleet.getBattery(batteryIndex).regionIndex());
-    }
   }
 }

@@ -6,10 +6,10 @@ import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.RestrictionSummary;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Answers queries about restrictions, each with a bounded amount of work. */
@@ -24,7 +24,7 @@ public final class RestrictionQueries {
   public static RestrictionPage listRestrictions(
       DispatchState state, ListRestrictions query, long timeMillis) {
     List<RestrictionSummary> page = new ArrayList<>();
-    Iterator<StoredRestriction> candidates = streamCandidates(state, query).iterator();
+    Iterator<StoredRestriction> candidates = streamCandidates(state, query, timeMillis).iterator();
     String lastId = query.afterId();
     for (int examinedCount = 0, batteryCount = 0;
         candidates.hasNext()
@@ -34,7 +34,7 @@ public final class RestrictionQueries {
         examinedCount++) {
       StoredRestriction stored = candidates.next();
       lastId = stored.getId();
-      if (query.includesEnded() || stored.endMillis() > timeMillis) {
+      if (isListed(query, stored, timeMillis)) {
         page.add(stored.describe(Integer.MAX_VALUE));
         batteryCount += stored.restriction().batteryIds().size();
       }
@@ -44,7 +44,7 @@ public final class RestrictionQueries {
   }
 
   private static Stream<StoredRestriction> streamCandidates(
-      DispatchState state, ListRestrictions query) {
+      DispatchState state, ListRestrictions query, long timeMillis) {
     RestrictionLedger ledger = state.getRestrictions();
     Fleet fleet = state.getFleet();
     String value = query.filterValue();
@@ -52,26 +52,47 @@ public final class RestrictionQueries {
         switch (query.filter()) {
           case NONE -> Stream.empty();
           case RESTRICTION_ID -> ledger.findRestriction(value).stream();
-          case ZONE_ID -> ledger.getZoneNodes(value).stream().map(node -> node.stored);
+          case ZONE_ID -> ledger.getIndex().getZoneNodes(value).stream().map(node -> node.stored);
           case BATTERY_ID -> {
             int index = fleet.findBatteryIndex(value);
             yield index < 0
                 ? Stream.empty()
                 : Stream.concat(
-                        ledger.getBatteryNodes(index).stream(),
-                        ledger.getZoneNodes(fleet.getZones().getZoneId(index)).stream())
+                        ledger.getIndex().getBatteryNodes(index).stream(),
+                        ledger.getIndex().getZoneNodes(fleet.getZones().getZoneId(index)).stream())
                     .distinct()
                     .map(node -> node.stored);
           }
           case REGION_ID -> {
             int index = fleet.findRegionIndex(value);
-            yield index < 0 ? Stream.empty() : ledger.getRegion(index).streamRestrictions();
+            yield index < 0
+                ? Stream.empty()
+                : ledger.getIndex().streamRegionNodes(index).map(node -> node.stored);
           }
         };
-    return query.filter() == ListRestrictions.Filter.NONE
-        ? ledger.streamRestrictions(query.afterId())
-        : matches
-            .filter(stored -> stored.getId().compareTo(query.afterId()) > 0)
-            .sorted(Comparator.comparing(StoredRestriction::getId));
+    if (query.filter() == ListRestrictions.Filter.NONE) {
+      return ledger.streamRestrictions(query.afterId());
+    }
+    // One more than a page shows whether another follows. Sorting all would cost far more.
+    var firstById = new TreeMap<String, StoredRestriction>();
+    matches
+        .filter(stored -> isListed(query, stored, timeMillis))
+        .filter(stored -> stored.getId().compareTo(query.afterId()) > 0)
+        .forEach(
+            stored -> {
+              if (firstById.size() <= query.limit()
+                  || stored.getId().compareTo(firstById.lastKey()) < 0) {
+                firstById.put(stored.getId(), stored);
+              }
+              if (firstById.size() > query.limit() + 1) {
+                firstById.pollLastEntry();
+              }
+            });
+    return firstById.values().stream();
+  }
+
+  private static boolean isListed(
+      ListRestrictions query, StoredRestriction stored, long timeMillis) {
+    return query.includesEnded() || stored.endMillis() > timeMillis;
   }
 }

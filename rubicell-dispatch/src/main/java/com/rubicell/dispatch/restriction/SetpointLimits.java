@@ -58,8 +58,7 @@ public final class SetpointLimits {
             maxEndMillis,
             ledger
                     .getRegion(regionIndex)
-                    .findNextStart(timeMillis + MIN_DURATION_MILLIS + marginMillis)
-                    .orElse(Span.INFINITE_MILLIS)
+                    .findNextStartMillis(timeMillis + MIN_DURATION_MILLIS + marginMillis)
                 - marginMillis);
   }
 

@@ -32,7 +32,7 @@ record ShareCalculator(int limitWatts, long[] powerWatts, long[] joules, long[] 
    * takes from a battery is given to another in a later step.
    *
    * @param freeShare the part of the limit that no battery can still be using
-   * @param setpointSource a share is never lowered below the setpoint that uses it
+   * @param setpointSource a share is never lowered below the deliverable setpoint that uses it
    */
   long[] computeNextShares(long[] shares, long freeShare, Supplier<long[]> setpointSource) {
     long[] demandWatts = computeDemand();
@@ -47,10 +47,8 @@ record ShareCalculator(int limitWatts, long[] powerWatts, long[] joules, long[] 
     long[] deficits = new long[shares.length];
     for (int i = 0; i < shares.length; i++) {
       long targetShare = convertToShare(targetWatts[i]);
-      nextShares[i] =
-          Math.min(
-              shares[i],
-              Math.max(targetShare, convertToShare(Math.min(limitWatts, setpointWatts[i]))));
+      long usedWatts = Math.min(limitWatts, selectDeliverableWatts(setpointWatts[i]));
+      nextShares[i] = Math.min(shares[i], Math.max(targetShare, convertToShare(usedWatts)));
       deficits[i] = Math.max(0, targetShare - shares[i]);
     }
     // Completing one share after another leaves at most one too small to be delivered.
@@ -72,7 +70,7 @@ record ShareCalculator(int limitWatts, long[] powerWatts, long[] joules, long[] 
       int shift = Long.numberOfTrailingZeros(seconds);
       for (int i = 0; i < demandWatts.length; i++) {
         long watts = Math.min(powerWatts[i], joules[i] >> shift);
-        demandWatts[i] = watts < Capacity.MIN_WATTS ? 0 : watts;
+        demandWatts[i] = selectDeliverableWatts(watts);
       }
       if (sumValues(demandWatts) >= limitWatts) {
         return demandWatts;
@@ -84,7 +82,8 @@ record ShareCalculator(int limitWatts, long[] powerWatts, long[] joules, long[] 
   private boolean hasGain(long[] shares, long[] demandWatts, long minGainDivisor) {
     long usableWatts = 0;
     for (int i = 0; i < shares.length; i++) {
-      usableWatts += Math.min(demandWatts[i], ZoneShares.computeWatts(shares[i], limitWatts));
+      long shareWatts = ZoneShares.computeWatts(shares[i], limitWatts);
+      usableWatts += Math.min(demandWatts[i], selectDeliverableWatts(shareWatts));
     }
     long possibleWatts = Math.min(limitWatts, sumValues(demandWatts));
     return (possibleWatts - usableWatts) * minGainDivisor > possibleWatts;
@@ -135,6 +134,10 @@ record ShareCalculator(int limitWatts, long[] powerWatts, long[] joules, long[] 
     long dividend = watts << halfBitCount;
     return ((dividend / limitWatts) << halfBitCount)
         + ((dividend % limitWatts) << halfBitCount) / limitWatts;
+  }
+
+  private static long selectDeliverableWatts(long watts) {
+    return watts < Capacity.MIN_WATTS ? 0 : watts;
   }
 
   private static long sumValues(long[] values) {

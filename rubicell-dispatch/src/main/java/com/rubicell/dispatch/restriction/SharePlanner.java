@@ -7,54 +7,116 @@ import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.restriction.RegionRestrictions.Zone;
+import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.dispatch.schedule.Schedule.Assignment;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.ZoneShares;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
-/** Proposes shares for the zones of one region, from its state at one journal time. */
+/**
+ * Proposes shares for some zones of one region. It copies their state at one journal time, so that
+ * {@link #proposeShares} may run on another thread.
+ */
 final class SharePlanner {
   /** A limit that starts later is divided by ratings, because charges will change before then. */
   private static final long LOOK_AHEAD_MILLIS = 30 * 60_000;
 
   private static final long POWER_DURATION_MILLIS = 10_000;
 
-  private final DispatchState state;
   private final int regionIndex;
-  private final Region region;
-  private final RegionRestrictions restrictions;
+  private final List<Zone> zones;
   private final long timeMillis;
-  private final Map<Direction, Capacity> capacities = new EnumMap<>(Direction.class);
+  private final Optional<Assignment> assignment;
+  private final BitSet availableOffsets = new BitSet();
+  private final Map<Direction, Columns> columnsByDirection = new EnumMap<>(Direction.class);
   private final Map<Direction, int[]> setpoints = new EnumMap<>(Direction.class);
 
-  SharePlanner(DispatchState state, int regionIndex, long timeMillis) {
-    this.state = state;
+  /**
+   * The state in one direction. Each array is by region offset, and covers only {@link #zones}.
+   *
+   * @param horizonMillis the time up to which shares are prepared for the limits that start
+   */
+  private record Columns(int[] powerWatts, long[] joules, int[] ratedWatts, long horizonMillis) {}
+
+  SharePlanner(DispatchState state, int regionIndex, List<Zone> zones, long timeMillis) {
     this.regionIndex = regionIndex;
+    this.zones = zones;
     this.timeMillis = timeMillis;
-    region = state.getFleet().getRegion(regionIndex);
-    restrictions = state.getRestrictions().getRegion(regionIndex);
+    assignment = state.getSchedule().findAssignment(regionIndex);
+    Region region = state.getFleet().getRegion(regionIndex);
+    var offsets = new BitSet();
+    for (Zone zone : zones) {
+      for (int offset : zone.offsets()) {
+        offsets.set(offset);
+        availableOffsets.set(offset, region.getCapacityWattHours(offset) > 0);
+      }
+    }
+    var limited =
+        new LimitedRegion(
+            region,
+            state
+                .getRestrictions()
+                .getRegion(regionIndex)
+                .computeBatteryLimits(new Span(timeMillis, timeMillis + POWER_DURATION_MILLIS)));
+    for (Direction direction : Direction.values()) {
+      columnsByDirection.put(
+          direction,
+          copyColumns(limited, offsets, direction, findHorizon(state.getSchedule(), direction)));
+    }
+  }
+
+  private static Columns copyColumns(
+      LimitedRegion limited, BitSet offsets, Direction direction, long horizonMillis) {
+    Capacity capacity =
+        limited.computeResplitCapacity(
+            direction, POWER_DURATION_MILLIS, Long.MAX_VALUE, /* countsPresentLevel= */ true);
+    int length = offsets.length();
+    var columns = new Columns(new int[length], new long[length], new int[length], horizonMillis);
+    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
+      columns.powerWatts()[offset] = capacity.getWatts(offset);
+      columns.joules()[offset] = limited.region().getUsableJoules(offset, direction);
+      columns.ratedWatts()[offset] = limited.region().getRatedWatts(offset, direction);
+    }
+    return columns;
   }
 
   /**
-   * Returns the zone's next shares, if they differ. No battery may still follow a setpoint above
-   * its present share.
+   * A booking that has no setpoints yet needs the shares of its own limit, so no later limit may
+   * take them. Setpoints protect their shares themselves.
    */
-  Optional<ZoneShares> proposeShares(Zone zone) {
+  private long findHorizon(Schedule schedule, Direction direction) {
+    return schedule.getLevels(regionIndex).stream()
+        .filter(level -> level.span().endMillis() > timeMillis && !schedule.isAssigned(level))
+        .filter(level -> level.profile().findPeakIndex(direction) >= 0)
+        .mapToLong(level -> level.span().startMillis())
+        .limit(1)
+        .map(startMillis -> Math.clamp(startMillis, timeMillis, timeMillis + LOOK_AHEAD_MILLIS))
+        .findFirst()
+        .orElse(timeMillis + LOOK_AHEAD_MILLIS);
+  }
+
+  /**
+   * Returns the next shares of the zones in which they differ. No battery may still follow a
+   * setpoint above its present share.
+   */
+  List<ZoneShares> proposeShares() {
+    return zones.stream().map(this::proposeZoneShares).flatMap(Optional::stream).toList();
+  }
+
+  private Optional<ZoneShares> proposeZoneShares(Zone zone) {
     ZoneShares present = zone.shares();
     if (present != null && present.regionIndex() != regionIndex) {
-      // A zone has two regions only until its planned moves take effect. Empty shares make the
-      // new region wait for the leases of the former one.
-      return state
-              .getRestrictions()
-              .getRegion(present.regionIndex())
-              .hasZone(state.getFleet().getZones().findNumber(zone.zoneId()))
-          ? Optional.empty()
-          : Optional.of(
-              new ZoneShares(zone.zoneId(), regionIndex, new int[0], new long[0], new long[0]));
+      // Empty shares make the zone's new region wait for the leases of the former one.
+      return Optional.of(
+          new ZoneShares(zone.zoneId(), regionIndex, new int[0], new long[0], new long[0]));
     }
     var next =
         new ZoneShares(
@@ -72,7 +134,7 @@ final class SharePlanner {
   }
 
   private long[] computeShares(Zone zone, Direction direction) {
-    long[] shares = restrictions.listShares(zone, direction);
+    long[] shares = zone.listShares(regionIndex, direction);
     ZoneShares present = zone.shares();
     // The share of a battery that has left the zone is not free until this step has dropped it.
     long freeShare =
@@ -84,31 +146,28 @@ final class SharePlanner {
                             ? present.exportShares()
                             : present.importShares())
                     .sum());
-    StoredRestriction tightest = findTightestLimit(zone, direction).orElse(null);
+    Columns columns = Objects.requireNonNull(columnsByDirection.get(direction));
+    StoredRestriction tightest =
+        findTightestLimit(zone, direction, columns.horizonMillis()).orElse(null);
     if (tightest == null) {
       return shares;
     }
-    long[] ratedWatts = mapOffsets(zone, offset -> region.getRatedWatts(offset, direction));
+    long[] ratedWatts = mapOffsets(zone, offset -> columns.ratedWatts()[offset]);
     int limitWatts = tightest.getLimitWatts(direction);
     ShareCalculator calculator;
     if (tightest.startMillis() > timeMillis + LOOK_AHEAD_MILLIS) {
       long[] powerWatts =
           mapOffsets(
-              zone,
-              offset ->
-                  region.getCapacityWattHours(offset) == 0
-                      ? 0
-                      : region.getRatedWatts(offset, direction));
+              zone, offset -> availableOffsets.get(offset) ? columns.ratedWatts()[offset] : 0);
       calculator =
           new ShareCalculator(
               limitWatts, powerWatts, mapOffsets(zone, _ -> Long.MAX_VALUE), ratedWatts);
     } else {
-      Capacity capacity = capacities.computeIfAbsent(direction, this::computeCapacity);
       calculator =
           new ShareCalculator(
               limitWatts,
-              mapOffsets(zone, capacity::getWatts),
-              mapOffsets(zone, offset -> region.getUsableJoules(offset, direction)),
+              mapOffsets(zone, offset -> columns.powerWatts()[offset]),
+              mapOffsets(zone, offset -> columns.joules()[offset]),
               ratedWatts);
     }
     return calculator.computeNextShares(
@@ -120,8 +179,9 @@ final class SharePlanner {
         });
   }
 
-  /** Returns the lowest limit above 0 W that is in force or near, or else the next. */
-  private Optional<StoredRestriction> findTightestLimit(Zone zone, Direction direction) {
+  /** Returns the lowest limit above 0 W that starts by {@code horizonMillis}, or else the next. */
+  private Optional<StoredRestriction> findTightestLimit(
+      Zone zone, Direction direction, long horizonMillis) {
     return zone.restrictions().stream()
         .filter(
             stored ->
@@ -130,29 +190,15 @@ final class SharePlanner {
                     && stored.getLimitWatts(direction) != BatteryLimits.UNLIMITED)
         .min(
             Comparator.comparingLong(
-                    (StoredRestriction stored) ->
-                        Math.max(stored.startMillis(), timeMillis + LOOK_AHEAD_MILLIS))
+                    (StoredRestriction stored) -> Math.max(stored.startMillis(), horizonMillis))
                 .thenComparingInt(stored -> stored.getLimitWatts(direction)));
   }
 
-  private Capacity computeCapacity(Direction direction) {
-    return new LimitedRegion(
-            region,
-            restrictions.computeBatteryLimits(
-                new Span(timeMillis, timeMillis + POWER_DURATION_MILLIS)))
-        .computeResplitCapacity(
-            direction, POWER_DURATION_MILLIS, Long.MAX_VALUE, /* countsPresentLevel= */ true);
-  }
-
   private int[] decodePeakSetpoints(Direction direction) {
-    return state
-        .getSchedule()
-        .findAssignment(regionIndex)
-        .filter(assignment -> assignment.profile().hasPowerAfter(timeMillis))
-        .filter(assignment -> assignment.profile().findPeakIndex(direction) >= 0)
-        .map(
-            assignment ->
-                assignment.split().decodeSetpoints(assignment.profile().findPeakIndex(direction)))
+    return assignment
+        .filter(latest -> latest.profile().hasPowerAfter(timeMillis))
+        .filter(latest -> latest.profile().findPeakIndex(direction) >= 0)
+        .map(latest -> latest.split().decodeSetpoints(latest.profile().findPeakIndex(direction)))
         .orElse(new int[0]);
   }
 

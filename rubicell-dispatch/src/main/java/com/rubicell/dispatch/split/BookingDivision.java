@@ -1,7 +1,6 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.fleet.Direction;
-import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.PowerRange;
@@ -16,10 +15,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * Divides a booking among regions, pro rata to what each can promise, and builds its setpoints. It
@@ -32,23 +29,23 @@ public final class BookingDivision {
   private final Profile profile;
   private final long[][] baselineWatts;
   private final long[][] levelWatts;
-  private final long additionCount;
+  private final long inputVersion;
   private Optional<Splitter.Infeasible> refusal = Optional.empty();
   private List<EnergyDeficit> deficits = List.of();
 
-  /** {@code baselineWatts} is by region and point. {@code additionCount} is of restrictions. */
+  /** {@code baselineWatts} is by region and point. See {@link #isCurrent} for the version. */
   BookingDivision(
       List<RegionOffer> offers,
       List<ProvisionalSetpoints> setpoints,
       Profile profile,
       long[][] baselineWatts,
-      long additionCount) {
+      long inputVersion) {
     this.offers = offers;
     this.setpoints = setpoints;
     splits = new RegionSplit[offers.size()];
     this.profile = profile;
     this.baselineWatts = baselineWatts;
-    this.additionCount = additionCount;
+    this.inputVersion = inputVersion;
     levelWatts = new long[offers.size()][profile.watts().length];
   }
 
@@ -58,27 +55,15 @@ public final class BookingDivision {
       divideLevels(loop);
     }
     if (refusal.isEmpty()) {
-      loop.runIterations(splits.length, i -> buildSplit(i, setpoints.get(i)));
+      loop.runIterations(
+          splits.length,
+          i -> splits[i] = setpoints.get(i).createSplit(levelWatts[i], baselineWatts[i]));
     }
     return this;
   }
 
-  /** Runs on the node thread. {@code setpointSource} takes a region's index. */
-  Splitter.Result completeSplit(
-      Fleet fleet, IntFunction<ProvisionalSetpoints> setpointSource, ParallelLoop loop) {
-    if (refusal.isPresent()) {
-      return refusal.get();
-    }
-    int[] positions =
-        IntStream.range(0, splits.length).filter(i -> !setpoints.get(i).isCurrent(fleet)).toArray();
-    List<ProvisionalSetpoints> renewed =
-        Arrays.stream(positions).mapToObj(i -> setpointSource.apply(getRegionIndex(i))).toList();
-    loop.runIterations(positions.length, i -> buildSplit(positions[i], renewed.get(i)));
-    return new Splitter.Feasible(List.of(splits));
-  }
-
-  private void buildSplit(int position, ProvisionalSetpoints source) {
-    splits[position] = source.createSplit(levelWatts[position], baselineWatts[position]);
+  public Splitter.Result getResult() {
+    return refusal.isPresent() ? refusal.get() : new Splitter.Feasible(List.of(splits));
   }
 
   private void divideLevels(ParallelLoop loop) {
@@ -140,9 +125,9 @@ public final class BookingDivision {
     return deficits;
   }
 
-  /** Returns whether no entry has changed the regions' spans or added a restriction since. */
-  boolean isCurrent(Schedule schedule, long newAdditionCount, long timeMillis) {
-    return additionCount == newAdditionCount
+  /** Returns whether no entry has since changed the regions' spans or {@code newInputVersion}. */
+  boolean isCurrent(Schedule schedule, long newInputVersion, long timeMillis) {
+    return inputVersion == newInputVersion
         && offers.stream()
             .map(RegionOffer::projection)
             .allMatch(
@@ -153,16 +138,12 @@ public final class BookingDivision {
                                 schedule.getLevels(projection.getRegionIndex()), timeMillis)));
   }
 
-  Profile getProfile() {
-    return profile;
-  }
-
   public int getRegionCount() {
     return offers.size();
   }
 
-  private int getRegionIndex(int position) {
-    return offers.get(position).projection().getRegionIndex();
+  int[] listRegionIndexes() {
+    return offers.stream().mapToInt(offer -> offer.projection().getRegionIndex()).toArray();
   }
 
   Optional<Splitter.Infeasible> getRefusal() {

@@ -243,25 +243,23 @@ public final class BookingPlanner {
         List.of(setpoints),
         profile,
         listBaselineWatts(regionIndexes, profile),
-        restrictions.getAdditionCount());
+        computeInputVersion(regionIndexes));
   }
 
-  private ProvisionalSetpoints captureSetpoints(int regionIndex, Span span) {
-    return new ProvisionalSetpoints(
-        fleet, regionIndex, restrictions.getLimits(regionIndex, span), span, transferMillis);
+  /** Counts the changes of the regions' batteries, and the restrictions that were added to them. */
+  private long computeInputVersion(int[] regionIndexes) {
+    long version = 0;
+    for (int regionIndex : regionIndexes) {
+      version += fleet.getRegion(regionIndex).getEnrolmentVersion();
+      version += restrictions.getAdditionCount(regionIndex);
+    }
+    return version;
   }
 
   /** Returns whether {@code division}, which an earlier planner captured, still applies. */
   public boolean isCurrent(BookingDivision division) {
-    return division.isCurrent(schedule, restrictions.getAdditionCount(), timeMillis);
-  }
-
-  /**
-   * Returns a divided booking's setpoints, and rebuilds those of regions whose enrolment changed.
-   */
-  public Splitter.Result splitBooking(BookingDivision division, ParallelLoop loop) {
-    return division.completeSplit(
-        fleet, regionIndex -> captureSetpoints(regionIndex, division.getProfile().getSpan()), loop);
+    return division.isCurrent(
+        schedule, computeInputVersion(division.listRegionIndexes()), timeMillis);
   }
 
   /** Returns the bookings whose missing energy would increase if regions had {@code newLevels}. */

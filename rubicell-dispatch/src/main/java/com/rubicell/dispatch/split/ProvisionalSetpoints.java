@@ -20,7 +20,6 @@ import java.util.function.LongFunction;
  */
 final class ProvisionalSetpoints {
   private final int regionIndex;
-  private final long enrolmentVersion;
   private final LimitSnapshot limits;
   private final BatteryLimits restrictedLimits;
   private final Map<Direction, LongArrayList> arrivingWatts = new EnumMap<>(Direction.class);
@@ -35,7 +34,6 @@ final class ProvisionalSetpoints {
     this.regionIndex = regionIndex;
     this.restrictedLimits = restrictedLimits;
     Region region = fleet.getRegion(regionIndex);
-    enrolmentVersion = region.getEnrolmentVersion();
     limits = region.copyLimits(i -> i == regionIndex || span.endMillis() <= transferMillis);
     for (Direction direction : Direction.values()) {
       var watts = new LongArrayList();
@@ -49,11 +47,6 @@ final class ProvisionalSetpoints {
       }
       arrivingWatts.put(direction, watts);
     }
-  }
-
-  /** Returns whether the region still has the same batteries, with the same ratings. */
-  boolean isCurrent(Fleet fleet) {
-    return fleet.getRegion(regionIndex).getEnrolmentVersion() == enrolmentVersion;
   }
 
   /**

@@ -24,7 +24,7 @@ import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
-import com.rubicell.model.dispatch.ZoneShares;
+import com.rubicell.model.dispatch.ZoneSharesBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -155,7 +155,7 @@ public final class ResplitPlanner {
           MeasuredBaseline _,
           IdleOutput _,
           OwnUseEntry _,
-          ZoneShares _ -> {}
+          ZoneSharesBatch _ -> {}
       default -> agenda.requestAllVisits();
     }
   }

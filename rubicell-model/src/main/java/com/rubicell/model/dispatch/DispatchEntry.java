@@ -81,7 +81,8 @@ public sealed interface DispatchEntry
         BookingRiskEntry,
         DeclarationChange,
         ShardRebalance,
-        OwnUseEntry {
+        OwnUseEntry,
+        ZoneSharesBatch {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

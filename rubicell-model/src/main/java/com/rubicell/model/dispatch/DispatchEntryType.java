@@ -84,7 +84,9 @@ public enum DispatchEntryType {
   @Since(7)
   OWN_USE(104, OwnUseEntry.class, 7),
   OFFLINE_BATTERIES_WITH_OWN_USE(108, OfflineBatteries.class, 7),
-  IDLE_OUTPUT(109, IdleOutput.class, 7);
+  IDLE_OUTPUT(109, IdleOutput.class, 7),
+  @Since(7)
+  ZONE_SHARES_BATCH(113, ZoneSharesBatch.class, 7);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())
@@ -149,6 +151,7 @@ public enum DispatchEntryType {
       case TRIMMED_RESPLIT, RESPLIT_WITH_TERMS -> RESPLIT;
       case SPARSE_DELIVERY -> DELIVERY;
       case OFFLINE_BATTERIES_WITH_OWN_USE -> OFFLINE_BATTERIES;
+      case ZONE_SHARES_BATCH -> ZONE_SHARES;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
       case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
       case METER_CORRECTION_PROPOSAL, METER_CORRECTION_DECISION -> METER_CORRECTION;

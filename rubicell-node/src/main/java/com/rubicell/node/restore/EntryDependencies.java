@@ -70,6 +70,7 @@ import com.rubicell.model.dispatch.TrimmedResplit;
 import com.rubicell.model.dispatch.Version1FleetImportPart;
 import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.model.dispatch.ZoneShares;
+import com.rubicell.model.dispatch.ZoneSharesBatch;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.settlement.RulesetTimeline;
 import java.util.Arrays;
@@ -129,6 +130,8 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
       case ZoneShares shares ->
           hasBatteries(shares.batteryIndexes())
               && hasRegions(IntStream.of(shares.regionIndex()), 0);
+      case ZoneSharesBatch batch ->
+          batch.zones().stream().allMatch(shares -> canApplyEntry(shares, timeMillis));
       case HouseholdChange change -> hasBatteries(change.batteryIndexes());
       case RatingRestatement restatement ->
           restatement.firstBatteryIndex() + restatement.maxChargeWatts().length

@@ -89,6 +89,7 @@ public enum RestrictionKind {
           ZONE_CHANGE,
           HOUSEHOLD_CHANGE,
           ZONE_SHARES,
+          ZONE_SHARES_BATCH,
           RESTRICTION_GUARANTEE,
           FLEET_CHANGE_BATCHING,
           CARRIED_LADDERS,

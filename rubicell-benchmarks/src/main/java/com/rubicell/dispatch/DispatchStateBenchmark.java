@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.query.EventStore;
@@ -160,7 +161,7 @@ public final class DispatchStateBenchmark {
             state,
             PARALLEL,
             (index, _, _) ->
-                new Correction(0, (long) homeWatts * state.getBatteryCount(index), homeWatts),
+                new Correction(0, (long) homeWatts * state.getBatteryCount(index), homeWatts, new OwnUseTable()),
             _ -> createPlanner(state, state.getSchedule()));
     var random = new SplittableRandom(1);
     Function<int[], Splitter.Result> split =

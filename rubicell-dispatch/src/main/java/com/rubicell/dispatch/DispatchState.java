@@ -7,6 +7,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.ImportLedger;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.fleet.RatingHistory;
 import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.dispatch.market.MarketLedger;
@@ -314,6 +315,11 @@ public final class DispatchState implements DeliveryHost, SealContext {
   @Override
   public byte[] getAvailability(int regionIndex) {
     return fleet.getRegion(regionIndex).getStates();
+  }
+
+  @Override
+  public OwnUseTable getOwnUse(int regionIndex) {
+    return fleet.getRegion(regionIndex).getOwnUse();
   }
 
   @Override

@@ -397,17 +397,11 @@ final class GatewayDeliveryTest {
     cluster.runForMillis(2500);
 
     List<RegionTelemetry> regions = cluster.awaitLeader().coordinator.getRegionTelemetry();
-    RegionOutput zero = RegionOutput.ZERO;
-    var idleHomes = new RegionOutput.Homes(0, 0, 10, 0, 0);
     assertEquals(
-        new RegionTelemetry(
-            0,
-            0,
-            10,
-            new RegionOutput(
-                0, 0, 0, 0, idleHomes, zero.gain(), zero.scaled(), zero.fixed(), zero.late(), 0)),
-        regions.getFirst());
-    assertEquals(new RegionTelemetry(1, 10_045, 10, regions.get(1).output()), regions.getLast());
+        List.of(
+            new RegionTelemetry(0, 0, 10, RegionOutput.ZERO, regions.get(0).ownUse()),
+            new RegionTelemetry(1, 10_045, 10, regions.get(1).output(), regions.get(1).ownUse())),
+        regions);
     assertEquals(10_045, regions.get(1).output().deliveredWatts());
     assertEquals(10_045, regions.get(1).output().commandWatts());
   }

@@ -9,6 +9,7 @@ import com.rubicell.dispatch.delivery.leader.OpenDelivery;
 import com.rubicell.dispatch.delivery.leader.RegionSetpoints;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -17,6 +18,7 @@ import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
@@ -128,6 +130,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
         case GatewayRegistration registration -> coordinator.applyRegistration(registration);
         case PowerLimitEntry changes ->
             changes.regions().forEach(region -> applyChanges(region, powerLimits));
+        case OwnUseEntry _ -> {}
         case SparseDeliveryEntry delivery -> coordinator.applyDelivery(delivery);
         case AvailabilityEntry changes ->
             changes.regions().forEach(region -> applyChanges(region, availability));
@@ -263,6 +266,11 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   @Override
   public byte[] getAvailability(int regionIndex) {
     return availability[regionIndex];
+  }
+
+  @Override
+  public OwnUseTable getOwnUse(int regionIndex) {
+    return new OwnUseTable();
   }
 
   @Override

@@ -15,7 +15,9 @@ public final class OwnUseTable {
   /** It may end after the last known value. */
   private final IntArrayList values;
 
+  private final BitSet knownOffsets;
   private long totalWatts;
+  private long exportWatts;
   private long transferredWatts;
   private int knownCount;
 
@@ -26,11 +28,14 @@ public final class OwnUseTable {
 
   public OwnUseTable() {
     values = new IntArrayList();
+    knownOffsets = new BitSet();
   }
 
   private OwnUseTable(OwnUseTable source) {
     values = source.values.clone();
+    knownOffsets = (BitSet) source.knownOffsets.clone();
     totalWatts = source.totalWatts;
+    exportWatts = source.exportWatts;
     transferredWatts = source.transferredWatts;
     knownCount = source.knownCount;
     version = source.version;
@@ -59,13 +64,22 @@ public final class OwnUseTable {
     return totalWatts;
   }
 
-  /** Returns the sum at {@code offsets}, in which an unknown value counts as the mean. */
-  public long estimateWatts(BitSet offsets) {
-    int meanWatts = computeMeanWatts();
-    long watts = 0;
-    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
-      int value = getValue(offset);
-      watts += value == UNKNOWN ? meanWatts : value;
+  /** Returns the sum of the positive values. */
+  public long sumExportWatts() {
+    return exportWatts;
+  }
+
+  /** Returns the sum at {@code offsets}, in which an unknown value is {@code defaultWatts}. */
+  public long estimateWatts(BitSet offsets, int defaultWatts) {
+    long watts = (long) defaultWatts * countUnknown(offsets);
+    int[] column = values.elements();
+    var selectedOffsets = (BitSet) offsets.clone();
+    selectedOffsets.and(knownOffsets);
+    long[] words = selectedOffsets.toLongArray();
+    for (int i = 0; i < words.length; i++) {
+      for (long bits = words[i]; bits != 0; bits &= bits - 1) {
+        watts += column[i * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+      }
     }
     return watts;
   }
@@ -80,6 +94,12 @@ public final class OwnUseTable {
 
   public int countKnown() {
     return knownCount;
+  }
+
+  public int countUnknown(BitSet offsets) {
+    var unknownOffsets = (BitSet) offsets.clone();
+    unknownOffsets.andNot(knownOffsets);
+    return unknownOffsets.cardinality();
   }
 
   /** Returns the mean of the known values, or 0 if there is none. */
@@ -101,7 +121,9 @@ public final class OwnUseTable {
     }
     int countChange = (value == UNKNOWN ? 0 : 1) - (isKnown(offset) ? 1 : 0);
     long changeWatts = (value == UNKNOWN ? 0L : value) - getWatts(offset);
+    exportWatts += (long) Math.max(0, value) - Math.max(0, getValue(offset));
     values.set(offset, value);
+    knownOffsets.set(offset, value != UNKNOWN);
     knownCount += countChange;
     totalWatts += changeWatts;
     transferredWatts += countChange == 0 ? 0 : changeWatts;

@@ -99,6 +99,13 @@ public final class Region {
     return reachableOffsets;
   }
 
+  /** Returns the reachable offsets whose batteries have not left. */
+  public BitSet copyConnectedOffsets() {
+    var offsets = (BitSet) reachableOffsets.clone();
+    offsets.andNot(vacatedOffsets);
+    return offsets;
+  }
+
   /** Returns the offsets whose batteries have moved or retired, without copying. */
   public BitSet getVacatedOffsets() {
     return vacatedOffsets;
@@ -162,6 +169,17 @@ public final class Region {
   /** Returns the batteries' own use without copying. Only the fleet may modify it. */
   public OwnUseTable getOwnUse() {
     return ownUse;
+  }
+
+  /** Returns the own use of the offline batteries, which are assumed to serve their homes. */
+  public long sumOfflineOwnUseWatts() {
+    long watts = 0;
+    for (int offset = reachableOffsets.nextClearBit(0);
+        offset < offsetCount;
+        offset = reachableOffsets.nextClearBit(offset + 1)) {
+      watts += states[offset] == RegionAvailability.OFFLINE ? ownUse.getWatts(offset) : 0;
+    }
+    return watts;
   }
 
   /** Skips a battery that has left since the leader created the entry. */

@@ -63,7 +63,7 @@ final class TelemetrySampler {
     long outputWatts =
         telemetry.output().deliveredWatts()
             + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
-                ? telemetry.output().uninstructedWatts()
+                ? telemetry.output().uninstructedWatts() + region.sumOfflineOwnUseWatts()
                 : 0);
     long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
     long shortfallWatts =
@@ -74,7 +74,7 @@ final class TelemetrySampler {
         shortfallWatts,
         errorWatts + shortfallWatts,
         telemetry.meteredWatts(),
-        telemetry.output().sumReleasedWatts(),
+        telemetry.sumReleasedWatts(),
         readings.estimateStoredWattHours(telemetry.reportingBatteryCount()),
         telemetry.reportingBatteryCount(),
         region.getOffsetCount() - region.getVacatedOffsets().cardinality(),

@@ -1,18 +1,30 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * How a region's setpoints differ from its level: they cover the level less {@code releasedWatts},
  * raised by {@code trimThousandths}.
  *
  * @param releasedWatts the region's output if no battery is held
- * @param homeWatts by how much each held battery lowers that
+ * @param homeWatts the mean of {@code ownUse}, which stands in for a value that it lacks
+ * @param ownUse by how much holding each battery lowers that output. It is never modified
  */
-public record Correction(int trimThousandths, long releasedWatts, int homeWatts) {
-  public static final Correction NONE = new Correction(0, 0, 0);
+public record Correction(
+    int trimThousandths, long releasedWatts, int homeWatts, OwnUseTable ownUse) {
+
+  private static final OwnUseTable NO_OWN_USE = new OwnUseTable();
+
+  public static final Correction NONE = new Correction(0, 0);
+
+  /** Creates a correction that does not depend on which batteries are held. */
+  Correction(int trimThousandths, long releasedWatts) {
+    this(trimThousandths, releasedWatts, 0, NO_OWN_USE);
+  }
 
   /** Gives the correction for a region's level at a time. */
   @FunctionalInterface
@@ -20,9 +32,20 @@ public record Correction(int trimThousandths, long releasedWatts, int homeWatts)
     Correction selectCorrection(int regionIndex, Profile level, long timeMillis);
   }
 
-  /** Returns the correction of a split that holds {@code heldCount} batteries. */
-  Correction applyHeldCount(int heldCount) {
-    return new Correction(trimThousandths, releasedWatts - (long) homeWatts * heldCount, 0);
+  /** Returns the correction of a split that holds {@code offsets}, which must be connected. */
+  Correction applyHeldOffsets(BitSet offsets) {
+    return new Correction(
+        trimThousandths, releasedWatts - ownUse.estimateWatts(offsets, homeWatts));
+  }
+
+  /** Returns the greatest magnitude that the setpoints of any split need for {@code levelWatts}. */
+  long computeMaxRemainderWatts(long levelWatts, int batteryCount) {
+    long unknownWatts = (long) homeWatts * (batteryCount - ownUse.countKnown());
+    long exportWatts = ownUse.sumExportWatts() + Math.max(0, unknownWatts);
+    long importWatts = ownUse.sumWatts() + unknownWatts - exportWatts;
+    return Math.max(
+        Math.abs(levelWatts - releasedWatts + exportWatts),
+        Math.abs(levelWatts - releasedWatts + importWatts));
   }
 
   /** As {@link #subtractReleased}, for a re-split. It passes 0 W at other times than the level. */

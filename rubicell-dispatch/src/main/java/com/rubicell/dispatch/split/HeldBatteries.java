@@ -6,6 +6,7 @@ import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.schedule.Profile;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Function;
 
 /**
  * Chooses the batteries that one split keeps from serving their homes. Each one changes the
@@ -27,6 +28,15 @@ final class HeldBatteries {
   /** This many homes may stay released at any level, so a small region holds no more for that. */
   private static final int MIN_RELEASED_LIMIT = 64;
 
+  /** A split is drafted again this often because its running batteries have other homes. */
+  private static final int MAX_EXCHANGE_COUNT = 2;
+
+  /** The first drafts of a split hold no more batteries than the extrapolation gives. */
+  private static final int SLOW_GROWTH_DIVISOR = 8;
+
+  /** The batteries to hold, and the setpoints that were drafted under {@code correction}. */
+  record Selection(BitSet offsets, Correction correction, Splitter.Draft draft) {}
+
   private final Correction correction;
 
   /** The batteries that a restriction holds, which count as running. */
@@ -34,6 +44,7 @@ final class HeldBatteries {
 
   private final BitSet previousOffsets;
   private final BitSet eligibleOffsets;
+  private final BitSet connectedOffsets;
   private final long[][] membersByLinkClass;
 
   /** Batteries that moved into the region after the entry {@code startIndex} are not eligible. */
@@ -48,15 +59,49 @@ final class HeldBatteries {
     membersByLinkClass = region.getMembersByLinkClass();
     eligibleOffsets = region.findHoldableOffsets(startIndex);
     eligibleOffsets.or(reservedOffsets);
+    connectedOffsets = region.region().copyConnectedOffsets();
     this.previousOffsets = (BitSet) previousOffsets.clone();
     this.previousOffsets.and(eligibleOffsets);
   }
 
+  /** Drafts setpoints until they fit the own use of the batteries that are held. */
+  Selection selectBatteries(
+      Profile level, Splitter.Cause cause, Function<Correction, Splitter.Draft> drafter) {
+    long toleranceWatts = computeLeastMagnitude(level) / TrimController.LEVEL_DEADBAND_DIVISOR;
+    BitSet offsets = selectOffsets(reservedOffsets, computeMinCount(level, cause), level);
+    Correction applied = applyOffsets(offsets);
+    int growthCount = 0;
+    int exchangeCount = 0;
+    while (true) {
+      Splitter.Draft draft = drafter.apply(applied);
+      BitSet runningOffsets = findRunningOffsets(draft.setpointsByPoint());
+      int heldCount = offsets.cardinality();
+      boolean needsMore = runningOffsets.cardinality() > heldCount;
+      if (needsMore) {
+        // The least step doubles, or setpoints that equal the homes would need a draft each.
+        long minExtraCount = (1L << growthCount++) / SLOW_GROWTH_DIVISOR;
+        heldCount = extrapolateCount(heldCount, runningOffsets, draft.profile(), minExtraCount);
+      }
+      offsets = selectOffsets(runningOffsets, heldCount, level);
+      Correction exact = applyOffsets(offsets);
+      if (!needsMore
+          && (Math.abs(exact.releasedWatts() - applied.releasedWatts()) <= toleranceWatts
+              || exchangeCount++ == MAX_EXCHANGE_COUNT)) {
+        return new Selection(offsets, applied, draft);
+      }
+      applied = exact;
+    }
+  }
+
+  private static long computeLeastMagnitude(Profile level) {
+    return Arrays.stream(level.watts()).map(Math::abs).min().orElseThrow();
+  }
+
   /**
-   * Returns the fewest batteries to hold. No battery then opposes the released homes unless all are
-   * held. A correction releases none, because the next would undo the error of its estimate.
+   * Returns the fewest batteries to hold, apart from those that {@link #selectOffsets} adds. A
+   * correction releases none, because the next would undo the error of its estimate.
    */
-  int computeMinCount(Profile level, Splitter.Cause cause) {
+  private int computeMinCount(Profile level, Splitter.Cause cause) {
     int previousCount = previousOffsets.cardinality();
     int keptCount =
         switch (cause) {
@@ -66,20 +111,43 @@ final class HeldBatteries {
               previousCount - Math.max(0, previousCount - MIN_ROTATED_COUNT) / RELEASE_DIVISOR;
         };
     keptCount = Math.max(keptCount, reservedOffsets.cardinality());
-    keptCount = Math.max(keptCount, eligibleOffsets.cardinality() - computeMaxReleasedCount(level));
+    return Math.max(keptCount, eligibleOffsets.cardinality() - computeMaxReleasedCount(level));
+  }
+
+  /**
+   * Returns the correction of a split that holds {@code offsets}. An offline one serves its home.
+   */
+  private Correction applyOffsets(BitSet offsets) {
+    var selectedOffsets = (BitSet) offsets.clone();
+    selectedOffsets.and(connectedOffsets);
+    return correction.applyHeldOffsets(selectedOffsets);
+  }
+
+  /**
+   * Returns at least {@code minCount} batteries, including the running ones. No battery then needs
+   * to oppose the released homes at {@code level}, unless all are held.
+   */
+  private BitSet selectOffsets(BitSet runningOffsets, int minCount, Profile level) {
+    int heldCount = minCount;
+    // Doubling the least step bounds the passes if the next homes are far below the mean.
+    for (long minStep = 1; ; minStep *= 2) {
+      BitSet offsets = fillOffsets(runningOffsets, heldCount);
+      long excessWatts = computeExcessWatts(applyOffsets(offsets), level);
+      if (excessWatts <= 0 || offsets.cardinality() < heldCount) {
+        return offsets;
+      }
+      long step = Math.max(minStep, Math.ceilDiv(excessWatts, Math.abs(correction.homeWatts())));
+      heldCount = (int) Math.min(Integer.MAX_VALUE, offsets.cardinality() + step);
+    }
+  }
+
+  /** Returns by how much the released output must move towards 0 W. */
+  private long computeExcessWatts(Correction applied, Profile level) {
     int sign = Integer.signum(correction.homeWatts());
-    long excessWatts =
-        Arrays.stream(level.watts())
-            .map(watts -> sign * (correction.releasedWatts() - watts))
-            .max()
-            .orElseThrow();
-    // The remainder must be large enough to be delivered.
-    return excessWatts <= 0
-        ? keptCount
-        : Math.clamp(
-            Math.ceilDiv(excessWatts + Capacity.MIN_WATTS, Math.abs(correction.homeWatts())),
-            keptCount,
-            eligibleOffsets.cardinality());
+    long leastWatts = Arrays.stream(level.watts()).map(watts -> sign * watts).min().orElseThrow();
+    // A remainder that holding causes must be large enough to be delivered.
+    int marginWatts = sign * correction.releasedWatts() > leastWatts ? Capacity.MIN_WATTS : 0;
+    return sign * applied.releasedWatts() - leastWatts + marginWatts;
   }
 
   /**
@@ -87,7 +155,7 @@ final class HeldBatteries {
    * square root of their number. Returns how many keep that within the level's tolerance.
    */
   private int computeMaxReleasedCount(Profile level) {
-    long levelWatts = Arrays.stream(level.watts()).map(Math::abs).min().orElseThrow();
+    long levelWatts = computeLeastMagnitude(level);
     long ratio = levelWatts / Math.max(1, Math.abs(correction.homeWatts())) / LEVEL_TO_HOME_RATIO;
     return correction.homeWatts() == 0 || ratio > Short.MAX_VALUE
         ? Integer.MAX_VALUE
@@ -97,8 +165,10 @@ final class HeldBatteries {
   /**
    * Returns the count to try after a split for {@code heldCount} needed the higher {@code
    * runningCount}. Each further battery raises the setpoints by its home power, which needs more.
+   * It adds at least {@code minExtraCount}.
    */
-  int extrapolateCount(int heldCount, BitSet runningOffsets, Profile setpoints) {
+  private int extrapolateCount(
+      int heldCount, BitSet runningOffsets, Profile setpoints, long minExtraCount) {
     int runningCount = runningOffsets.cardinality();
     long homeWatts = Math.abs(correction.homeWatts());
     long meanWatts =
@@ -110,11 +180,12 @@ final class HeldBatteries {
             / Math.max(meanWatts - homeWatts, Math.max(1, homeWatts / MAX_EXTRAPOLATION_FACTOR));
     var candidates = (BitSet) runningOffsets.clone();
     candidates.or(eligibleOffsets);
-    return (int) Math.min(runningCount + extraCount, candidates.cardinality());
+    return (int)
+        Math.min(runningCount + Math.max(minExtraCount, extraCount), candidates.cardinality());
   }
 
   /** Adds to the running batteries those that were held before, and then the shortest links. */
-  BitSet selectOffsets(BitSet runningOffsets, int heldCount) {
+  private BitSet fillOffsets(BitSet runningOffsets, int heldCount) {
     int wordCount = membersByLinkClass[0].length;
     long[] heldWords = Arrays.copyOf(runningOffsets.toLongArray(), wordCount);
     int missingCount = heldCount - runningOffsets.cardinality();
@@ -135,7 +206,7 @@ final class HeldBatteries {
   }
 
   /** Returns the offsets that have power at any point, or that a restriction holds. */
-  BitSet findRunningOffsets(int[][] setpointsByPoint) {
+  private BitSet findRunningOffsets(int[][] setpointsByPoint) {
     long[] words = new long[Math.ceilDiv(setpointsByPoint[0].length, Long.SIZE)];
     Arrays.stream(setpointsByPoint)
         .distinct()

@@ -26,7 +26,6 @@ import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.model.dispatch.ZoneSharesBatch;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -211,11 +210,16 @@ public final class ResplitPlanner {
             state,
             accepted.getRemainder(timeMillis, assignment.profile().getEndMillis()),
             timeMillis);
-    Profile remainder =
-        correction
-            .applyHeldCount(countHeldBatteries(assignment, timeMillis))
-            .computeRemainder(level.profile(), timeMillis);
     Region region = state.getFleet().getRegion(regionIndex);
+    SetpointFit fit;
+    if (check != null && check.fit().getSetpointIndex() == assignment.setpointIndex()) {
+      fit = check.fit();
+    } else {
+      fit = new SetpointFit(assignment, splitter.decodeColumns(assignment.split()));
+      slicedBatteryCount += region.getOffsetCount() / CHECK_COST_DIVISOR;
+    }
+    Profile remainder =
+        fit.applyHeldOffsets(correction, region).computeRemainder(level.profile(), timeMillis);
     if (startRotationIfDue(regionIndex, Long.signum(remainder.computeWatts(timeMillis)), timeMillis)
         && rotateBatteries(level, assignment, correction, timeMillis)) {
       return true;
@@ -224,18 +228,11 @@ public final class ResplitPlanner {
         || !check.correction().equals(correction)
         || check.changeCount() != region.getChangeCount()
         || check.fit().getSetpointIndex() != assignment.setpointIndex()) {
-      SetpointFit fit;
-      if (check != null && check.fit().getSetpointIndex() == assignment.setpointIndex()) {
-        fit = check.fit();
-      } else {
-        fit = new SetpointFit(assignment, splitter.decodeColumns(assignment.split()));
-        slicedBatteryCount += region.getOffsetCount() / CHECK_COST_DIVISOR;
-      }
       Misfit misfit =
           fit.assessMisfit(
               SetpointLimits.limitRegion(state, regionIndex, timeMillis, remainder.getEndMillis()),
               remainder,
-              correction.trimThousandths(),
+              correction,
               timeMillis);
       check = new Check(timeMillis, region.getChangeCount(), fit, correction, misfit);
       lastCheckByRegion.put(regionIndex, check);
@@ -253,24 +250,6 @@ public final class ResplitPlanner {
       return true;
     }
     return false;
-  }
-
-  /**
-   * Returns how many of the held batteries another split would hold. An offline one serves its
-   * home.
-   */
-  private int countHeldBatteries(Schedule.Assignment assignment, long timeMillis) {
-    int regionIndex = assignment.split().regionIndex();
-    BitSet offsets = assignment.split().decodeHeld();
-    int heldCount = offsets.cardinality();
-    offsets.andNot(state.getFleet().getRegion(regionIndex).getReachableOffsets());
-    if (!offsets.isEmpty()) {
-      offsets.andNot(
-          splitter
-              .getReserves()
-              .listHeldOffsets(regionIndex, timeMillis, assignment.profile().getEndMillis()));
-    }
-    return heldCount - offsets.cardinality();
   }
 
   /**

@@ -37,6 +37,11 @@ final class SetpointFit {
 
   private BatteryLimits limits = BatteryLimits.NONE;
 
+  /** The released output under {@link #summedCorrection} if every held battery is connected. */
+  private long allHeldWatts;
+
+  private Correction summedCorrection = Correction.NONE;
+
   SetpointFit(Schedule.Assignment assignment, int[][] setpointsByColumn) {
     this.assignment = assignment;
     this.setpointsByColumn = setpointsByColumn;
@@ -49,13 +54,28 @@ final class SetpointFit {
     return assignment.setpointIndex();
   }
 
+  /** Returns the correction under these setpoints. An offline battery serves its home. */
+  Correction applyHeldOffsets(Correction correction, Region region) {
+    if (!correction.equals(summedCorrection)) {
+      summedCorrection = correction;
+      allHeldWatts = correction.applyHeldOffsets(heldOffsets).releasedWatts();
+    }
+    var offlineOffsets = (BitSet) heldOffsets.clone();
+    offlineOffsets.andNot(region.copyConnectedOffsets());
+    return new Correction(
+        correction.trimThousandths(),
+        allHeldWatts + correction.ownUse().estimateWatts(offlineOffsets, correction.homeWatts()));
+  }
+
   /**
    * Compares setpoints with capacities at the remaining peak in each direction. The error is the
    * power that is assigned but cannot be delivered, or is not needed, or that could be delivered in
    * addition, whichever is greater. A peak at the capacity hides a change of trim, so the present
    * power is compared too.
    */
-  Misfit assessMisfit(LimitedRegion limited, Profile level, int trimThousandths, long timeMillis) {
+  Misfit assessMisfit(
+      LimitedRegion limited, Profile level, Correction correction, long timeMillis) {
+    int trimThousandths = correction.trimThousandths();
     Region region = limited.region();
     // A battery that moved here while it was disconnected runs on until it gets a setpoint of 0 W.
     if (needsRefinement || region.hasArrivalFrom(setpointsByColumn[0].length)) {
@@ -64,7 +84,8 @@ final class SetpointFit {
     Profile assigned = assignment.profile().dropSegmentsBefore(timeMillis);
     byte[] columnIndexes = assignment.split().columnIndexes();
     int droppedPointCount = columnIndexes.length - assigned.watts().length;
-    if (region.hasOffsetOutOfService(heldOffsets)) {
+    if (region.hasOffsetOutOfService(heldOffsets)
+        || canHoldOpposedHomes(limited, level, correction.homeWatts())) {
       return Misfit.MATERIAL;
     }
     // Small setpoints are gathered at each point, so the peak may omit a battery that runs later.
@@ -92,6 +113,13 @@ final class SetpointFit {
     }
     Profile feasible =
         LimitedLevel.limitLevel(level, trimThousandths, minWatts, maxWatts, timeMillis).toProfile();
+    // The loop below examines only the level's directions, and the released output may reverse it.
+    long presentWatts = assigned.computeWatts(timeMillis);
+    if (Math.abs(presentWatts) >= Capacity.MIN_WATTS
+        && !capacities.containsKey(presentWatts > 0 ? Direction.EXPORT : Direction.IMPORT)) {
+      return Misfit.MATERIAL;
+    }
+
     Misfit misfit = Misfit.NONE;
     for (Map.Entry<Direction, Capacity> entry : capacities.entrySet()) {
       Direction direction = entry.getKey();
@@ -116,6 +144,18 @@ final class SetpointFit {
       }
     }
     return misfit;
+  }
+
+  /** Holding a battery needs no capacity, so it helps even if all are full or empty. */
+  private boolean canHoldOpposedHomes(LimitedRegion limited, Profile level, int homeWatts) {
+    if (homeWatts == 0
+        || level.computePeakWatts(homeWatts > 0 ? Direction.IMPORT : Direction.EXPORT)
+            < Capacity.MIN_WATTS) {
+      return false;
+    }
+    BitSet offsets = limited.findHoldableOffsets(assignment.startIndex());
+    offsets.andNot(heldOffsets);
+    return !offsets.isEmpty();
   }
 
   private void updateCandidates(LimitedRegion limited) {

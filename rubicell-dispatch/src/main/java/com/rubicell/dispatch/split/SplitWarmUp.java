@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
@@ -31,6 +32,7 @@ public final class SplitWarmUp {
   private final RandomGenerator random;
   private final Splitter splitter;
   private int homeWatts;
+  private OwnUseTable ownUse = new OwnUseTable();
 
   public SplitWarmUp(ClusterSettings settings, ParallelLoop parallelLoop, RandomGenerator random) {
     this.random = random;
@@ -56,6 +58,10 @@ public final class SplitWarmUp {
     for (int number = 0; number < INSTRUCTION_COUNT; number++) {
       timeMillis += random.nextInt(4_000);
       homeWatts = HOME_WATTS * random.nextInt(-1, 2);
+      ownUse = new OwnUseTable();
+      for (int offset = 0; homeWatts != 0 && offset < BATTERIES_PER_REGION; offset++) {
+        ownUse.setValue(offset, homeWatts * random.nextInt(3));
+      }
       int[] regionIndexes =
           number % 8 == 0
               ? IntStream.range(0, REGION_COUNT).toArray()
@@ -84,7 +90,7 @@ public final class SplitWarmUp {
       fit.assessMisfit(
           SetpointLimits.limitRegion(state, regionIndex, timeMillis, total.getEndMillis()),
           setpoints,
-          0,
+          createCorrection(),
           timeMillis);
     }
     // A new leader decodes its predecessor's setpoints.
@@ -105,7 +111,7 @@ public final class SplitWarmUp {
 
   private Correction createCorrection() {
     return new Correction(
-        random.nextInt(2) * 30, (long) homeWatts * BATTERIES_PER_REGION, homeWatts);
+        random.nextInt(2) * 30, (long) homeWatts * BATTERIES_PER_REGION, homeWatts, ownUse);
   }
 
   private Enrolment.Battery createBattery(int index) {

@@ -102,7 +102,7 @@ public final class Splitter {
   record LevelSplit(Profile level, RegionSplit split, Correction correction) {}
 
   /** Setpoints that sum to {@code profile}, for the part {@code level} of an accepted level. */
-  private record Draft(Profile level, Profile profile, int[][] setpointsByPoint) {}
+  record Draft(Profile level, Profile profile, int[][] setpointsByPoint) {}
 
   /** What restrictions allow one split, and the batteries that they make it hold. */
   private record Allowance(LimitedRegion region, BitSet reservedOffsets) {}
@@ -390,9 +390,8 @@ public final class Splitter {
   }
 
   /**
-   * Drafts setpoints until they need no more batteries than were assumed to be held, and encodes
-   * them. Without homes, the first draft is final and only batteries at a reserve are named as
-   * held.
+   * Drafts and encodes setpoints. Without homes, the first draft is final and only batteries at a
+   * reserve are named as held.
    */
   private LevelSplit splitWithHomes(
       int regionIndex,
@@ -410,30 +409,18 @@ public final class Splitter {
             : findNewerAssignment(regionIndex, history)
                 .map(newer -> newer.split().decodeHeld())
                 .orElse(history.heldOffsets);
-    Draft draft;
     BitSet reservedOffsets = allowance.reservedOffsets();
-    int heldCount = reservedOffsets.cardinality();
-    if (correction.homeWatts() == 0
-        && (heldOffsets.isEmpty() || heldOffsets.equals(reservedOffsets))) {
-      draft = drafter.apply(correction);
-      heldOffsets = reservedOffsets;
-    } else {
-      var held =
-          new HeldBatteries(
-              allowance.region(), reservedOffsets, correction, heldOffsets, startIndex);
-      heldCount = held.computeMinCount(level, cause);
-      draft = drafter.apply(correction.applyHeldCount(heldCount));
-      BitSet runningOffsets = held.findRunningOffsets(draft.setpointsByPoint());
-      while (runningOffsets.cardinality() > heldCount) {
-        heldCount = held.extrapolateCount(heldCount, runningOffsets, draft.profile());
-        draft = drafter.apply(correction.applyHeldCount(heldCount));
-        runningOffsets = held.findRunningOffsets(draft.setpointsByPoint());
-      }
-      heldOffsets = held.selectOffsets(runningOffsets, heldCount);
-    }
+    HeldBatteries.Selection selection =
+        correction.homeWatts() == 0
+                && (heldOffsets.isEmpty() || heldOffsets.equals(reservedOffsets))
+            ? new HeldBatteries.Selection(reservedOffsets, correction, drafter.apply(correction))
+            : new HeldBatteries(
+                    allowance.region(), reservedOffsets, correction, heldOffsets, startIndex)
+                .selectBatteries(level, cause, drafter);
+    Draft draft = selection.draft();
     history.profile = draft.profile();
     history.setpointsByPoint = draft.setpointsByPoint();
-    history.heldOffsets = heldOffsets;
+    history.heldOffsets = selection.offsets();
     history.splitMillis = timeMillis;
     var levelWatts = LongArrayList.wrap(history.profile.watts());
     RegionSplit split =
@@ -446,7 +433,7 @@ public final class Splitter {
     history.columns = split.columns();
     history.columnIndexes = split.columnIndexes();
     return new LevelSplit(
-        draft.level(), split.withHeld(heldOffsets), correction.applyHeldCount(heldCount));
+        draft.level(), split.withHeld(selection.offsets()), selection.correction());
   }
 
   /**

@@ -3,13 +3,17 @@ package com.rubicell.dispatch.split;
 import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.leader.OwnUseSums;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
+import com.rubicell.dispatch.delivery.message.OwnUseState;
 import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.fleet.RegionTable;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -25,7 +29,10 @@ public final class TrimController implements Correction.Source {
   private static final long SAMPLE_INTERVAL_MILLIS = 1000;
 
   /** A change of the setpoints by less than this fraction of the level is not worth a re-split. */
-  private static final int LEVEL_DEADBAND_DIVISOR = 700;
+  static final int LEVEL_DEADBAND_DIVISOR = 700;
+
+  /** The mean own use is kept while it is wrong by less than this fraction of itself. */
+  private static final int HOME_DEADBAND_DIVISOR = 16;
 
   private final DispatchState state;
   private final IntFunction<RegionTelemetry> telemetrySource;
@@ -33,7 +40,13 @@ public final class TrimController implements Correction.Source {
 
   private static final class RegionLoop {
     private final LossEstimate loss = new LossEstimate();
-    private HomeEstimate homes = new HomeEstimate(0, 0, 0);
+
+    /** The output if no battery is held, and the own use of each. It has no trim. */
+    private Correction homes = Correction.NONE;
+
+    /** The released output under the split in force. */
+    private long releasedWatts;
+
     private long nextSampleMillis;
     private int failedCount;
     private boolean hasUnresponsiveBattery;
@@ -50,7 +63,7 @@ public final class TrimController implements Correction.Source {
   public void sampleRegions(long timeMillis) {
     int regionCount = state.getRegionCount();
     for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
-      RegionLoop loop = getLoop(regionIndex);
+      RegionLoop loop = getLoop(regionIndex, timeMillis);
       if (timeMillis >= loop.nextSampleMillis) {
         // Each region has its own phase, which spreads the work over the second.
         long phaseMillis = regionIndex * SAMPLE_INTERVAL_MILLIS / regionCount;
@@ -68,7 +81,7 @@ public final class TrimController implements Correction.Source {
     if (level.isStop()) {
       return Correction.NONE;
     }
-    RegionLoop loop = getLoop(regionIndex);
+    RegionLoop loop = getLoop(regionIndex, timeMillis);
     // A battery that has just been reported as failed is replaced, and must not also be trimmed.
     if (loop.hasUnresponsiveBattery && loop.failedCount != countFailedBatteries(regionIndex)) {
       updateEstimates(loop, regionIndex, timeMillis);
@@ -78,16 +91,13 @@ public final class TrimController implements Correction.Source {
     long thousandths = selected.trimThousandths();
     int batteryCount = state.getBatteryCount(regionIndex);
     for (long levelWatts : level.watts()) {
-      // The split may hold any number of batteries.
-      long watts =
-          Math.max(
-              Math.abs(levelWatts - selected.releasedWatts()),
-              Math.abs(levelWatts - selected.applyHeldCount(batteryCount).releasedWatts()));
+      long watts = selected.computeMaxRemainderWatts(levelWatts, batteryCount);
       // The bound counts whole kilowatts, and interpolated points must fit it too.
       long maxTrimWatts = RegionSplit.computeMaxTrimWatts(watts, batteryCount) - 1000;
       thousandths = Math.min(thousandths, 1000 * maxTrimWatts / Math.max(1, watts));
     }
-    return new Correction((int) thousandths, selected.releasedWatts(), selected.homeWatts());
+    return new Correction(
+        (int) thousandths, selected.releasedWatts(), selected.homeWatts(), selected.ownUse());
   }
 
   private int countFailedBatteries(int regionIndex) {
@@ -103,21 +113,26 @@ public final class TrimController implements Correction.Source {
 
   /** Keeps the previous correction if the new one would hardly change the setpoints. */
   private static Correction updateSelection(RegionLoop loop, long levelWatts, boolean hasHomes) {
-    long requiredWatts = levelWatts - (hasHomes ? loop.homes.getReleasedWatts() : 0);
+    long requiredWatts = levelWatts - (hasHomes ? loop.releasedWatts : 0);
     long ratio = loop.loss.computeSetpointRatio(requiredWatts);
     long selectedRatio = GAIN_SCALE + (long) GAIN_SCALE * loop.selected.trimThousandths() / 1000;
-    long unheldWatts = hasHomes ? loop.homes.getUnheldWatts() : 0;
-    int homeWatts = hasHomes ? loop.homes.getHomeWatts() : 0;
+    Correction homes = hasHomes ? loop.homes : Correction.NONE;
     Correction selected = loop.selected;
     long changeWatts =
         Math.abs(requiredWatts * (ratio - selectedRatio) / GAIN_SCALE)
-            + Math.abs(unheldWatts - selected.releasedWatts());
+            + Math.abs(homes.releasedWatts() - selected.releasedWatts());
     // At a level of 0 W, as at the start of a ramp, the trim applies only to later points.
-    if (selected.homeWatts() != homeWatts
-        || changeWatts * LEVEL_DEADBAND_DIVISOR >= Math.abs(levelWatts)) {
-      int trimThousandths = (int) ((1000 * ratio + GAIN_SCALE / 2) / GAIN_SCALE - 1000);
-      loop.selected = new Correction(trimThousandths, unheldWatts, homeWatts);
-    }
+    boolean isChanged =
+        selected.homeWatts() != homes.homeWatts()
+            || changeWatts * LEVEL_DEADBAND_DIVISOR >= Math.abs(levelWatts);
+    loop.selected =
+        new Correction(
+            isChanged
+                ? (int) ((1000 * ratio + GAIN_SCALE / 2) / GAIN_SCALE - 1000)
+                : selected.trimThousandths(),
+            (isChanged ? homes : selected).releasedWatts(),
+            homes.homeWatts(),
+            homes.ownUse());
     return loop.selected;
   }
 
@@ -132,38 +147,81 @@ public final class TrimController implements Correction.Source {
         && loop.failedCount == countFailedBatteries(regionIndex)) {
       return;
     }
-    int splitCount =
-        state
-            .getSchedule()
-            .findAssignment(regionIndex)
-            .filter(assignment -> assignment.profile().getSpan().contains(timeMillis))
-            .map(assignment -> assignment.split().countHeld())
-            .orElse(0);
-    loop.homes.updateEstimate(telemetry.output(), telemetry.reportingBatteryCount(), splitCount);
+    updateHomes(loop, telemetry, timeMillis);
     loop.loss.updateEstimate(telemetry.output(), hasHomes(timeMillis));
     loop.hasUnresponsiveBattery = telemetry.output().sumUnresponsive().batteryCount() > 0;
     loop.failedCount = loop.hasUnresponsiveBattery ? countFailedBatteries(regionIndex) : 0;
   }
 
-  private RegionLoop getLoop(int regionIndex) {
-    return loopByRegion.computeIfAbsent(regionIndex, this::restoreLoop);
+  /**
+   * A battery counts with its live output if that shows its own use, and otherwise with the
+   * journaled one. The split says which are held, since the gateways' view of that is seconds old.
+   */
+  private void updateHomes(RegionLoop loop, RegionTelemetry telemetry, long timeMillis) {
+    OwnUseSums sums = telemetry.ownUse();
+    int homeWatts = selectHomeWatts(sums.getTable(), loop.homes.homeWatts());
+    loop.releasedWatts = telemetry.sumReleasedWatts() + sums.getWatts(OwnUseState.UNMETERED);
+    // Without homes, a split does not name the batteries that it holds.
+    if (homeWatts == 0) {
+      loop.homes = new Correction(0, loop.releasedWatts);
+      return;
+    }
+
+    int regionIndex = telemetry.regionIndex();
+    int unknownCount =
+        sums.getTable().countUnknown(state.getFleet().getRegion(regionIndex).copyConnectedOffsets())
+            - sums.countUnknownMeasured();
+    long unheldWatts =
+        loop.releasedWatts
+            + sums.getWatts(OwnUseState.HELD)
+            + (long) Math.max(0, unknownCount) * homeWatts;
+    loop.homes = new Correction(0, unheldWatts, homeWatts, sums.getTable());
+    loop.releasedWatts =
+        loop.homes.applyHeldOffsets(listHeldOffsets(regionIndex, timeMillis)).releasedWatts();
+  }
+
+  /** Returns the mean own use, or 0 if holding a battery would gain too little. */
+  private static int selectHomeWatts(OwnUseTable table, int previousWatts) {
+    long meanWatts = table.computeMeanWatts();
+    if (Math.abs(meanWatts - previousWatts) * HOME_DEADBAND_DIVISOR <= Math.abs(previousWatts)) {
+      return previousWatts;
+    }
+    return Math.abs(meanWatts) < Capacity.MIN_WATTS ? 0 : (int) meanWatts;
+  }
+
+  private BitSet listHeldOffsets(int regionIndex, long timeMillis) {
+    BitSet offsets =
+        state
+            .getSchedule()
+            .findAssignment(regionIndex)
+            .filter(assignment -> assignment.profile().getSpan().contains(timeMillis))
+            .map(assignment -> assignment.split().decodeHeld())
+            .orElseGet(BitSet::new);
+    offsets.and(state.getFleet().getRegion(regionIndex).copyConnectedOffsets());
+    return offsets;
+  }
+
+  private RegionLoop getLoop(int regionIndex, long timeMillis) {
+    return loopByRegion.computeIfAbsent(regionIndex, index -> restoreLoop(index, timeMillis));
   }
 
   /** A new leader starts from the terms of the region's last split. */
-  private RegionLoop restoreLoop(int regionIndex) {
+  private RegionLoop restoreLoop(int regionIndex, long timeMillis) {
     var loop = new RegionLoop();
+    updateHomes(loop, telemetrySource.apply(regionIndex), timeMillis);
     Schedule.Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
     if (assignment == null) {
       return loop;
     }
     RegionSplit split = assignment.split();
     long[] setpointWatts = assignment.profile().watts();
-    // The gateways of the former leader's site may be missing from the first samples.
-    loop.homes =
-        new HomeEstimate(
-            split.getReleasedWatts(0),
-            split.countHeld(),
-            state.getFleet().getRegion(regionIndex).countByState()[RegionAvailability.AVAILABLE]);
+    if (state.getSchedule().findLevelInForce(regionIndex, timeMillis).isPresent()) {
+      // The journaled term is newer than the own use, and has the output of stuck inverters.
+      Correction homes = loop.homes;
+      long unheldWatts = homes.releasedWatts() + split.getReleasedWatts(0) - loop.releasedWatts;
+      loop.homes = new Correction(0, unheldWatts, homes.homeWatts(), homes.ownUse());
+      loop.releasedWatts = split.getReleasedWatts(0);
+    }
     // The capacity may hide part of the trim at some points.
     IntStream.range(0, setpointWatts.length)
         .filter(point -> Math.abs(setpointWatts[point]) >= Capacity.MIN_WATTS)

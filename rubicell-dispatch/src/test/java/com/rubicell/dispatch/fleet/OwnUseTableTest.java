@@ -47,7 +47,8 @@ final class OwnUseTableTest {
     assertFalse(table.isKnown(2));
     assertEquals(0, table.getWatts(2));
     assertSums(fleet, NORTH, 600, 3);
-    assertEquals(700 + 200, table.estimateWatts(BitSet.valueOf(new long[] {0b0101})));
+    assertEquals(700 + 200, table.estimateWatts(BitSet.valueOf(new long[] {0b0101}), 200));
+    assertEquals(700, table.sumExportWatts());
   }
 
   @Test

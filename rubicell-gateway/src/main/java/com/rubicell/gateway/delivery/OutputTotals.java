@@ -2,7 +2,7 @@ package com.rubicell.gateway.delivery;
 
 import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
 
-import com.rubicell.dispatch.delivery.message.RecentBatteries;
+import com.rubicell.dispatch.delivery.message.OwnUseState;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 
 /** Sums the predictions of one region's {@link ResponseMonitor}s, for the leader's control loop. */
@@ -10,15 +10,8 @@ final class OutputTotals {
   /** An ordinary gain that is less certain than this has no weight. */
   private static final int MAX_GAIN_ERROR = GAIN_SCALE / 20;
 
-  private long uninstructedWatts;
   private long commandWatts;
   private long failedCommandWatts;
-
-  private long releasedWatts;
-  private int heldCount;
-  private int unknownCount;
-  private long knownWatts;
-  private int knownCount;
 
   private long weightWatts;
   private long weightedOutputWatts;
@@ -52,45 +45,39 @@ final class OutputTotals {
     }
   }
 
-  /** Adds a battery whose readings are missing, or may follow another gateway's setpoint. */
-  int addUnmeteredBattery(boolean isHeld) {
-    heldCount += isHeld ? 1 : 0;
-    return isHeld ? RecentBatteries.HELD : 0;
+  /** Returns the battery's {@link OwnUseState}. */
+  static byte getOwnUseState(ResponseMonitor monitor) {
+    if (monitor.isHeld) {
+      // The split that follows the report of a failure does not hold the battery.
+      return monitor.hasFailed() ? OwnUseState.MEASURED : OwnUseState.HELD;
+    }
+    return monitor.hasHomePower || monitor.isIgnoringCommands() || monitor.isUnresponsive()
+        ? OwnUseState.MEASURED
+        : OwnUseState.UNSETTLED;
   }
 
-  /**
-   * Returns the battery's value in {@link RecentBatteries#releasedWatts}. {@code isInstructed} says
-   * whether its latest reading names an instruction.
-   */
-  int addBattery(ResponseMonitor monitor, boolean isInstructed) {
-    uninstructedWatts += isInstructed ? 0 : monitor.outputWatts;
+  /** Returns the battery's part of {@link RegionOutput#homeWatts}. */
+  static int getHomeWatts(ResponseMonitor monitor) {
     if (monitor.isIgnoringCommands()) {
-      // The split that follows the report of a failure does not hold the battery.
-      heldCount += monitor.isHeld && !monitor.hasFailed() ? 1 : 0;
-      releasedWatts += monitor.getSteadyWatts();
-      failedCommandWatts += monitor.isHeld ? Math.abs((long) monitor.commandWatts) : 0;
       return monitor.getSteadyWatts();
     }
-    boolean isKnown = monitor.hasHomePower;
-    knownWatts += monitor.homeWatts;
-    knownCount += isKnown ? 1 : 0;
+    return monitor.isHeld || monitor.isUnresponsive() ? 0 : monitor.homeWatts;
+  }
+
+  void addBattery(ResponseMonitor monitor) {
+    if (monitor.isIgnoringCommands()) {
+      failedCommandWatts += monitor.isHeld ? Math.abs((long) monitor.commandWatts) : 0;
+      return;
+    }
     int command = monitor.isHeld ? monitor.commandWatts : 0;
     commandWatts += command;
-    heldCount += monitor.isHeld ? 1 : 0;
-    unknownCount += monitor.isHeld || isKnown ? 0 : 1;
     int requiredCount = monitor.countRequiredWitnesses();
     spareWitnessCount += monitor.isWitness() ? 1 - requiredCount : 0;
     if (monitor.isUnresponsive()) {
       (requiredCount == 0 ? fixed : late).addFixedOutput(command, monitor.getSteadyWatts());
-    } else if (!monitor.isHeld) {
-      releasedWatts += monitor.homeWatts;
     } else if (command != 0) {
       addGain(monitor);
     }
-    if (monitor.isHeld) {
-      return RecentBatteries.HELD;
-    }
-    return isKnown ? monitor.homeWatts : RecentBatteries.UNKNOWN_HOME;
   }
 
   private void addGain(ResponseMonitor monitor) {
@@ -114,13 +101,13 @@ final class OutputTotals {
     }
   }
 
-  RegionOutput createOutput(long deliveredWatts) {
+  RegionOutput createOutput(long deliveredWatts, long uninstructedWatts, long homeWatts) {
     return new RegionOutput(
         deliveredWatts,
         uninstructedWatts,
+        homeWatts,
         commandWatts,
         failedCommandWatts,
-        new RegionOutput.Homes(releasedWatts, heldCount, unknownCount, knownWatts, knownCount),
         new RegionOutput.Gain(weightWatts, weightedOutputWatts, weightedErrorWatts, measuredCount),
         scaled.createDeviation(),
         fixed.createDeviation(),

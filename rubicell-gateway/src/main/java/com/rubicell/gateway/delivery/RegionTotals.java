@@ -7,11 +7,14 @@ import static com.rubicell.gateway.delivery.SessionTable.STEADY;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.delivery.message.OwnUseState;
 import com.rubicell.dispatch.delivery.message.RecentBatteries;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.delivery.message.ReportSender;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +28,12 @@ final class RegionTotals {
 
   private static final int MAX_READING_AGE_SECONDS = 4;
 
+  /** Each own use is repeated this often, for small changes and those that a leader has lost. */
+  private static final int OWN_USE_INTERVAL_SECONDS = 30;
+
+  /** A change of own use by this fraction, and by the least setpoint, is reported at once. */
+  private static final int OWN_USE_STEP_DIVISOR = 8;
+
   long meteredWatts;
   int reportingBatteryCount;
   long belowReserveWattHours;
@@ -36,7 +45,10 @@ final class RegionTotals {
   private final SessionTable table;
   private boolean hasLimits;
   private final List<RecentBatteries.Battery> recentBatteries = new ArrayList<>();
+  private final IntArrayList ownUseRows = new IntArrayList();
   private long deliveredWatts;
+  private long uninstructedWatts;
+  private long homeWatts;
   private long storedWattHours;
 
   /** The sum of the readings' times of arrival. It may overflow, unlike the sum of their ages. */
@@ -77,31 +89,63 @@ final class RegionTotals {
       outputWatts = session.state.sent.computeWatts(journalTimeMillis);
     }
     deliveredWatts += outputWatts;
-    int releasedWatts;
-    if (hasReading && session.hasKnownCommand()) {
+    boolean isMonitored = hasReading && session.hasKnownCommand();
+    if (isMonitored) {
       table.setFlags(session.row, MONITORED);
-      releasedWatts = outputs.addBattery(session.monitor, session.readingInstructionIndex != 0);
-    } else if (!hasReading && inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
-      // The leader still counts this battery's home among the missing ones.
-      releasedWatts = 0;
-    } else {
-      releasedWatts =
-          outputs.addUnmeteredBattery(
-              session.state.hasAppliedLastSent() || !session.hasKnownCommand());
+      outputs.addBattery(session.monitor);
     }
+    int sessionUninstructedWatts = isMonitored ? getUninstructedWatts(session) : 0;
+    int sessionHomeWatts = isMonitored ? OutputTotals.getHomeWatts(session.monitor) : 0;
+    uninstructedWatts += sessionUninstructedWatts;
+    homeWatts += sessionHomeWatts;
+    // A reading that is not monitored follows another gateway's setpoint.
+    byte state =
+        isMonitored
+            ? OutputTotals.getOwnUseState(session.monitor)
+            : hasReading || session.state.hasAppliedLastSent()
+                ? OwnUseState.HELD
+                : OwnUseState.UNMETERED;
+    table.ownUseStates[session.row] = state;
+
     // A reading may have waited in its socket while the battery moved to another gateway.
     boolean isOverdue =
         inputMillis - session.statusMillis > OVERDUE_MILLIS
             || (hasReading
                 && (int) (journalTimeMillis / 1000) - session.readingSecond
                     > MAX_READING_AGE_SECONDS);
+    if (isMonitored && !isOverdue) {
+      addOwnUseIfDue(session, journalTimeMillis);
+    }
     if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
       int readingWatts = hasReading ? session.meteredWatts : RecentBatteries.NO_READING;
       recentBatteries.add(
           new RecentBatteries.Battery(
-              session.offset, readingWatts, outputWatts, releasedWatts, isOverdue));
+              session.offset,
+              readingWatts,
+              outputWatts,
+              sessionUninstructedWatts,
+              sessionHomeWatts,
+              state,
+              isOverdue));
     } else {
       table.setFlags(session.row, STEADY);
+    }
+  }
+
+  private void addOwnUseIfDue(BatterySession session, long journalTimeMillis) {
+    ResponseMonitor monitor = session.monitor;
+    // A held battery's value is final.
+    long stepWatts =
+        monitor.isHeld
+            ? 1
+            : Math.max(
+                ResponseMonitor.MIN_WATTS, Math.abs(monitor.homeWatts) / OWN_USE_STEP_DIVISOR);
+    // The first value is far from OwnUseTable.UNKNOWN.
+    if (monitor.hasHomePower
+        && (Math.abs((long) monitor.homeWatts - table.reportedOwnUse[session.row]) >= stepWatts
+            || (journalTimeMillis / 1000 + session.offset) % OWN_USE_INTERVAL_SECONDS == 0)) {
+      table.reportedOwnUse[session.row] = monitor.homeWatts;
+      ownUseRows.add(session.row);
     }
   }
 
@@ -119,12 +163,15 @@ final class RegionTotals {
 
   private void addMonitoredSession(BatterySession session, OutputTotals target, long sign) {
     if (table.hasFlag(session.row, MONITORED)) {
-      target.addBattery(session.monitor, session.readingInstructionIndex != 0);
+      target.addBattery(session.monitor);
       // The leader may subtract the values that recentBatteries has for any other.
       if (table.hasFlag(session.row, STEADY)) {
         meteredWatts += sign * session.meteredWatts;
         readingTimeSum += sign * session.readingMillis;
         deliveredWatts += sign * getInstructedWatts(session);
+        uninstructedWatts += sign * getUninstructedWatts(session);
+        homeWatts += sign * OutputTotals.getHomeWatts(session.monitor);
+        table.ownUseStates[session.row] = OutputTotals.getOwnUseState(session.monitor);
       }
     }
   }
@@ -136,8 +183,14 @@ final class RegionTotals {
     return session.hasKnownCommand() ? session.monitor.outputWatts : session.meteredWatts;
   }
 
+  private static int getUninstructedWatts(BatterySession session) {
+    return session.readingInstructionIndex == 0 ? session.monitor.outputWatts : 0;
+  }
+
   private RegionOutput getOutput() {
-    return outputs.createOutput(deliveredWatts).subtract(outdatedOutputs.createOutput(0));
+    return outputs
+        .createOutput(deliveredWatts, uninstructedWatts, homeWatts)
+        .subtract(outdatedOutputs.createOutput(0, 0, 0));
   }
 
   private long computeReadingTimeMillis(GatewayClock clock) {
@@ -149,11 +202,12 @@ final class RegionTotals {
   }
 
   void publishTo(ReportSender reportSender, GatewayRegion region, GatewayClock clock) {
-    int[] rows =
-        hasLimits ? table.sortRowsByOffset(row -> table.hasFlag(row, LIMITED)) : new int[0];
-    byte[] limits = new byte[rows.length];
-    for (int index = 0; index < rows.length; index++) {
-      limits[index] = table.powerLimits[rows[index]];
+    for (int index = 0; index < ownUseRows.size(); index++) {
+      int row = ownUseRows.getInt(index);
+      // A new session may have replaced the one that was examined.
+      if (table.reportedOwnUse[row] != OwnUseTable.UNKNOWN) {
+        reportSender.addOwnUse(region.regionIndex, table.offsets[row], table.reportedOwnUse[row]);
+      }
     }
     reportSender.setScan(
         new GatewayReport.RegionSummary(
@@ -166,7 +220,17 @@ final class RegionTotals {
             RecentBatteries.create(recentBatteries),
             storedWattHours,
             computeReadingTimeMillis(clock)),
-        new OffsetValues(table.selectOffsets(rows), limits),
-        table.selectOffsets(table.sortRowsByOffset(row -> table.hasFlag(row, STEADY))));
+        hasLimits ? selectValues(LIMITED, table.powerLimits) : OffsetValues.EMPTY,
+        selectValues(STEADY, table.ownUseStates));
+  }
+
+  /** Returns the values of {@code column} in the rows that have {@code flag}. */
+  private OffsetValues selectValues(int flag, byte[] column) {
+    int[] rows = table.sortRowsByOffset(row -> table.hasFlag(row, flag));
+    byte[] values = new byte[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      values[index] = column[rows[index]];
+    }
+    return new OffsetValues(table.selectOffsets(rows), values);
   }
 }

@@ -1,5 +1,7 @@
 package com.rubicell.gateway.delivery;
 
+import com.rubicell.dispatch.delivery.message.OwnUseState;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -71,6 +73,12 @@ final class SessionTable {
 
   /** Each session's availability when it was last examined; offline before that. */
   byte[] states = {};
+
+  /** Each session's {@link OwnUseState} in the region's totals. */
+  byte[] ownUseStates = {};
+
+  /** The own use that each session has last reported, or {@link OwnUseTable#UNKNOWN}. */
+  int[] reportedOwnUse = {};
 
   /** The last limits of each session that had any when it was examined. */
   byte[] powerLimits = {};
@@ -262,6 +270,7 @@ final class SessionTable {
 
     states[row] = RegionAvailability.OFFLINE;
     steadyWatts[row] = NO_STEADY_WATTS;
+    reportedOwnUse[row] = OwnUseTable.UNKNOWN;
     setFlags(row, ATTACHED);
     sessionCount++;
     evidence[row] = null;
@@ -301,6 +310,8 @@ final class SessionTable {
 
     powerLimits = Arrays.copyOf(powerLimits, capacity);
     states = Arrays.copyOf(states, capacity);
+    ownUseStates = Arrays.copyOf(ownUseStates, capacity);
+    reportedOwnUse = Arrays.copyOf(reportedOwnUse, capacity);
     statusDeadlinesMillis = Arrays.copyOf(statusDeadlinesMillis, capacity);
     steadyWatts = Arrays.copyOf(steadyWatts, capacity);
     groups = Arrays.copyOf(groups, capacity);

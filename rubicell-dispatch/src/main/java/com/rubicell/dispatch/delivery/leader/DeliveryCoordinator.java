@@ -10,7 +10,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GrantRequest;
-import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
@@ -209,16 +209,15 @@ public final class DeliveryCoordinator {
   /** Returns what the gateways report of a region, on the leader. */
   public RegionTelemetry getTelemetry(int regionIndex) {
     return leader == null
-        ? new RegionTelemetry(regionIndex, 0, 0, RegionOutput.ZERO)
+        ? RegionTelemetry.createEmpty(regionIndex, new OwnUseTable())
         : leader.getTelemetry(regionIndex);
   }
 
-  /** Returns the metered power of the batteries that follow no setpoint, if any battery reports. */
+  /** Returns {@link RegionTelemetry#sumUninstructedWatts} on the leader. */
   public OptionalLong findReleasedWatts(int regionIndex) {
-    RegionTelemetry telemetry = leader == null ? null : leader.getTelemetry(regionIndex);
-    return telemetry == null || telemetry.reportingBatteryCount() == 0
+    return leader == null
         ? OptionalLong.empty()
-        : OptionalLong.of(telemetry.output().uninstructedWatts());
+        : OptionalLong.of(leader.getTelemetry(regionIndex).sumUninstructedWatts());
   }
 
   public int countReportingBatteries(int regionIndex) {

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import java.util.BitSet;
@@ -32,6 +33,9 @@ public interface DeliveryHost {
 
   /** Returns the journaled power limits by offset, in the same way. */
   byte[] getPowerLimits(int regionIndex);
+
+  /** Returns the journaled own use, without copying. */
+  OwnUseTable getOwnUse(int regionIndex);
 
   /** Returns the offsets whose state is neither offline nor slow link, without copying. */
   BitSet getReachableOffsets(int regionIndex);

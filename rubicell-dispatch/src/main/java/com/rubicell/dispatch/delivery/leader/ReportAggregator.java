@@ -2,6 +2,7 @@ package com.rubicell.dispatch.delivery.leader;
 
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.GatewayRegistration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class ReportAggregator {
   private final DeliveryCollector deliveries = new DeliveryCollector();
   private final AvailabilityCollector availability = new AvailabilityCollector();
   private final PowerLimitCollector limits = new PowerLimitCollector();
+  private final OwnUseCollector ownUse = new OwnUseCollector();
   private final TelemetryMerger telemetry = new TelemetryMerger();
 
   void addGateway(GatewayKey key, long feedId) {
@@ -44,6 +46,11 @@ final class ReportAggregator {
       availability.setService(gateway, service);
     }
     telemetry.setRecentSummaries(gateway, hasRecentSummaries);
+  }
+
+  /** See {@link TelemetryMerger#replaceOwnUse}. */
+  void replaceOwnUse(int regionIndex, OwnUseTable table) {
+    telemetry.replaceOwnUse(regionIndex, table);
   }
 
   /** A moved battery keeps its availability, although no roster of its new region may list it. */
@@ -76,6 +83,7 @@ final class ReportAggregator {
     }
     report.steadyOffsets().forEach(delta -> telemetry.applySteadyOffsets(gateway, delta));
     report.summaries().forEach(summary -> telemetry.replaceSummary(gateway, summary));
+    report.ownUse().forEach(ownUse::addValues);
     report.results().forEach(deliveries::addResult);
     for (GatewayReport.RegionProgress progress : report.progress()) {
       telemetry.recordMissedIndex(progress.regionIndex(), progress.missedIndex());
@@ -126,6 +134,7 @@ final class ReportAggregator {
     if (journaled.hasPowerLimits()) {
       entries.addAll(limits.createEntries(gateways, journaled, journalTimeMillis));
     }
+    ownUse.createEntry(telemetry::getOwnUse, journalTimeMillis).ifPresent(entries::add);
     return entries;
   }
 

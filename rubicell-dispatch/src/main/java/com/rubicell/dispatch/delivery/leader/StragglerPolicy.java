@@ -27,7 +27,7 @@ final class StragglerPolicy {
     long heldCount = 0;
     long reportingCount = 0;
     for (RegionTotals region : regions) {
-      heldCount += region.telemetry().output().homes().heldCount();
+      heldCount += region.telemetry().ownUse().countHeld();
       reportingCount += region.telemetry().reportingBatteryCount();
     }
     if (100 * heldCount > MAX_HELD_PERCENT * reportingCount) {

@@ -3,8 +3,10 @@ package com.rubicell.dispatch.delivery.leader;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.delivery.message.OwnUseState;
 import com.rubicell.dispatch.delivery.message.RecentBatteries;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,9 +33,9 @@ final class TelemetryMerger {
    */
   record RegionTotals(
       RegionTelemetry telemetry, ChargeOverrun overrun, long missedIndex, ReadingSums readings) {
-    static RegionTotals createEmpty(int regionIndex) {
+    static RegionTotals createEmpty(int regionIndex, OwnUseTable ownUse) {
       return new RegionTotals(
-          new RegionTelemetry(regionIndex, 0, 0, RegionOutput.ZERO),
+          RegionTelemetry.createEmpty(regionIndex, ownUse),
           ChargeOverrun.ZERO,
           0,
           ReadingSums.ZERO);
@@ -52,6 +54,12 @@ final class TelemetryMerger {
     /** For each offset, the number of gateways at which the battery is steady. */
     private short[] steadyCounts = {};
 
+    /** For each offset, the last {@link OwnUseState} that one of those gateways has reported. */
+    private byte[] steadyStates = {};
+
+    /** The sums by {@link #steadyStates}. */
+    private OwnUseSums ownUse = new OwnUseSums(new OwnUseTable());
+
     void addOutput(GatewayKey key, RegionSummary summary, int sign) {
       output = output.add(summary.output(), sign);
       meteredWatts += sign * summary.meteredWatts();
@@ -69,10 +77,33 @@ final class TelemetryMerger {
     void addSteadyOffsets(int[] offsets, int sign) {
       if (offsets.length > 0 && offsets[offsets.length - 1] >= steadyCounts.length) {
         steadyCounts = Arrays.copyOf(steadyCounts, offsets[offsets.length - 1] * 9 / 8 + 1);
+        steadyStates = Arrays.copyOf(steadyStates, steadyCounts.length);
       }
       for (int offset : offsets) {
         steadyCounts[offset] += (short) sign;
+        if (steadyCounts[offset] == 0) {
+          setSteadyState(offset, OwnUseState.UNMETERED);
+        }
       }
+    }
+
+    /** The batteries must be steady. */
+    void setSteadyStates(OffsetValues states) {
+      for (int row = 0; row < states.offsets().length; row++) {
+        setSteadyState(states.offsets()[row], states.values()[row]);
+      }
+    }
+
+    void replaceOwnUse(OwnUseTable table) {
+      ownUse = new OwnUseSums(table);
+      for (int offset = 0; offset < steadyStates.length; offset++) {
+        ownUse.changeState(offset, OwnUseState.UNMETERED, steadyStates[offset]);
+      }
+    }
+
+    private void setSteadyState(int offset, byte state) {
+      ownUse.changeState(offset, steadyStates[offset], state);
+      steadyStates[offset] = state;
     }
   }
 
@@ -97,10 +128,20 @@ final class TelemetryMerger {
   /** The summaries of {@code gateway} must be recent. */
   void applySteadyOffsets(ReportedGateway gateway, OffsetValues.Delta delta) {
     RegionSums sums = changeRegion(delta.regionIndex());
-    sums.addSteadyOffsets(delta.removedOffsets(), -1);
-    sums.addSteadyOffsets(delta.addedOrChanged().offsets(), 1);
     ReportedGateway.Region region = gateway.getRegion(delta.regionIndex());
+    sums.addSteadyOffsets(delta.removedOffsets(), -1);
+    sums.addSteadyOffsets(region.steadyOffsets.selectAbsentOffsets(delta.addedOrChanged()), 1);
+    sums.setSteadyStates(delta.addedOrChanged());
     region.steadyOffsets = region.steadyOffsets.applyDelta(delta);
+  }
+
+  /** {@code table} holds the region's journaled values, and must never be modified. */
+  void replaceOwnUse(int regionIndex, OwnUseTable table) {
+    changeRegion(regionIndex).replaceOwnUse(table);
+  }
+
+  OwnUseTable getOwnUse(int regionIndex) {
+    return getRegion(regionIndex).ownUse.getTable();
   }
 
   void recordMissedIndex(int regionIndex, long missedIndex) {
@@ -118,6 +159,9 @@ final class TelemetryMerger {
     for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
       ReportedGateway.Region region = gateway.getRegion(regionIndex);
       changeRegion(regionIndex).addSteadyOffsets(region.steadyOffsets.offsets(), sign);
+      if (hasRecentSummaries) {
+        regions.get(regionIndex).setSteadyStates(region.steadyOffsets);
+      }
       if (region.summary != null) {
         regions.get(regionIndex).addOutput(gateway.key, region.summary, sign);
       }
@@ -152,10 +196,10 @@ final class TelemetryMerger {
   private static RegionTotals createTotals(int regionIndex, RegionSums sums) {
     long meteredWatts = sums.meteredWatts;
     int batteryCount = sums.readings.batteryCount();
-    long duplicateWatts = 0;
-    long releasedWatts = 0;
-    int heldCount = 0;
-    int unknownCount = 0;
+    long deliveredWatts = 0;
+    long uninstructedWatts = 0;
+    long homeWatts = 0;
+    OwnUseSums ownUse = sums.ownUse.copy();
     var countedOffsets = new BitSet();
     for (boolean isOverdue : new boolean[] {false, true}) {
       for (RecentBatteries recent : sums.recentByGateway.values()) {
@@ -164,16 +208,15 @@ final class TelemetryMerger {
           int offset = recent.offsets()[row];
           if (countedOffsets.get(offset)
               || (offset < sums.steadyCounts.length && sums.steadyCounts[offset] > 0)) {
-            duplicateWatts += recent.deliveredWatts()[row];
-            switch (recent.releasedWatts()[row]) {
-              case RecentBatteries.HELD -> heldCount++;
-              case RecentBatteries.UNKNOWN_HOME -> unknownCount++;
-              default -> releasedWatts += recent.releasedWatts()[row];
-            }
+            deliveredWatts += recent.deliveredWatts()[row];
+            uninstructedWatts += recent.uninstructedWatts()[row];
+            homeWatts += recent.homeWatts()[row];
             if (recent.meteredWatts()[row] != RecentBatteries.NO_READING) {
               meteredWatts -= recent.meteredWatts()[row];
               batteryCount--;
             }
+          } else {
+            ownUse.changeState(offset, OwnUseState.UNMETERED, recent.states()[row]);
           }
           countedOffsets.set(offset);
         }
@@ -181,12 +224,9 @@ final class TelemetryMerger {
     }
     // The trim uses only ratios of the output's other sums.
     RegionOutput output =
-        sums.output.subtract(
-            RegionOutput.ofDelivered(
-                duplicateWatts,
-                new RegionOutput.Homes(releasedWatts, heldCount, unknownCount, 0, 0)));
+        sums.output.subtract(RegionOutput.ofPowers(deliveredWatts, uninstructedWatts, homeWatts));
     return new RegionTotals(
-        new RegionTelemetry(regionIndex, meteredWatts, batteryCount, output),
+        new RegionTelemetry(regionIndex, meteredWatts, batteryCount, output, ownUse),
         new ChargeOverrun(sums.belowWattHours, sums.aboveWattHours),
         sums.missedIndex,
         sums.readings);

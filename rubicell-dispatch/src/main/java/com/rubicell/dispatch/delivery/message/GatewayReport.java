@@ -3,6 +3,7 @@ package com.rubicell.dispatch.delivery.message;
 import com.rubicell.protocol.Lane;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
+import com.rubicell.protocol.Since;
 import java.util.List;
 
 /**
@@ -14,9 +15,11 @@ import java.util.List;
  * @param rosters the attached batteries, with their availability states
  * @param requestedRegionIndexes the regions with a new battery, whose setpoints the leader resends
  * @param limits the {@link com.rubicell.model.dispatch.PowerLimits} of the batteries that have any
- * @param steadyOffsets the batteries in a summary that no other gateway is likely to count
+ * @param steadyOffsets the batteries in a summary that no other gateway is likely to count, each
+ *     with its {@link OwnUseState}
  */
-@MessageId(530)
+@Since(7)
+@MessageId(600)
 public record GatewayReport(
     long incarnation,
     long feedId,
@@ -27,6 +30,7 @@ public record GatewayReport(
     List<OffsetValues.Delta> limits,
     List<OffsetValues.Delta> steadyOffsets,
     List<RegionSummary> summaries,
+    List<OwnUse> ownUse,
     List<Result> results,
     List<RegionProgress> progress)
     implements Message {
@@ -46,6 +50,9 @@ public record GatewayReport(
       RecentBatteries recentBatteries,
       long storedWattHours,
       long readingTimeMillis) {}
+
+  /** The own use that was last measured of some batteries of one region, in any order. */
+  public record OwnUse(int regionIndex, int[] offsets, int[] watts) {}
 
   /**
    * How far the gateway has come in one region.

@@ -18,15 +18,17 @@ public record OffsetValues(int[] offsets, byte[] values) {
     }
   }
 
-  /** Returns a set, in which every value is 0. */
-  public static OffsetValues ofOffsets(int[] offsets) {
-    return new OffsetValues(offsets, new byte[offsets.length]);
-  }
-
   /** Returns 0 if {@code offset} is absent. */
   public byte getValue(int offset) {
     int row = Arrays.binarySearch(offsets, offset);
     return row < 0 ? 0 : values[row];
+  }
+
+  /** Returns the offsets of {@code other} that these values lack. */
+  public int[] selectAbsentOffsets(OffsetValues other) {
+    return Arrays.stream(other.offsets)
+        .filter(offset -> Arrays.binarySearch(offsets, offset) < 0)
+        .toArray();
   }
 
   /** Returns the delta that turns {@code previous} into these values. */

@@ -7,6 +7,8 @@ package com.rubicell.dispatch.delivery.message;
  * @param deliveredWatts the output of those whose reading names an instruction. A battery without a
  *     recent reading is assumed to deliver what it has confirmed.
  * @param uninstructedWatts the output of those whose reading names none
+ * @param homeWatts the own use of the {@link OwnUseState#MEASURED} ones, and the output of failed
+ *     ones
  * @param commandWatts the setpoints of those that have a recent reading and have not failed
  * @param failedCommandWatts the magnitudes of the setpoints that failed ones still have
  * @param scaled those whose output is in proportion to their setpoint, with an extraordinary gain
@@ -18,9 +20,9 @@ package com.rubicell.dispatch.delivery.message;
 public record RegionOutput(
     long deliveredWatts,
     long uninstructedWatts,
+    long homeWatts,
     long commandWatts,
     long failedCommandWatts,
-    Homes homes,
     Gain gain,
     Deviation scaled,
     Deviation fixed,
@@ -39,30 +41,7 @@ public record RegionOutput(
 
   public static final int MAX_GAIN = GAIN_SCALE * 2;
 
-  public static final RegionOutput ZERO = ofDelivered(0, Homes.ZERO);
-
-  /**
-   * A battery's home power is its output when it was last released.
-   *
-   * @param releasedWatts the home powers of the released batteries, and the output of failed ones
-   * @param heldCount the batteries that are held
-   * @param unknownCount the released batteries whose home power is unknown
-   * @param knownWatts the sum of all known home powers, of held and released batteries
-   * @param knownCount the batteries in that sum
-   */
-  public record Homes(
-      long releasedWatts, int heldCount, int unknownCount, long knownWatts, int knownCount) {
-    public static final Homes ZERO = new Homes(0, 0, 0, 0, 0);
-
-    Homes add(Homes other, int sign) {
-      return new Homes(
-          releasedWatts + sign * other.releasedWatts,
-          heldCount + sign * other.heldCount,
-          unknownCount + sign * other.unknownCount,
-          knownWatts + sign * other.knownWatts,
-          knownCount + sign * other.knownCount);
-    }
-  }
+  public static final RegionOutput ZERO = ofPowers(0, 0, 0);
 
   /**
    * Sums over the batteries whose gain is measured and ordinary.
@@ -101,10 +80,11 @@ public record RegionOutput(
     }
   }
 
-  /** Returns sums that are all 0, except {@code deliveredWatts} and {@code homes}. */
-  public static RegionOutput ofDelivered(long deliveredWatts, Homes homes) {
+  /** Returns sums that are all 0, except the first three. */
+  public static RegionOutput ofPowers(long deliveredWatts, long uninstructedWatts, long homeWatts) {
     Deviation none = Deviation.ZERO;
-    return new RegionOutput(deliveredWatts, 0, 0, 0, homes, Gain.ZERO, none, none, none, 0);
+    return new RegionOutput(
+        deliveredWatts, uninstructedWatts, homeWatts, 0, 0, Gain.ZERO, none, none, none, 0);
   }
 
   /** Returns the fixed batteries, with the late ones if enough others are on time. */
@@ -114,7 +94,7 @@ public record RegionOutput(
 
   /** Returns the output that no setpoint asks for. */
   public long sumReleasedWatts() {
-    return homes.releasedWatts() + sumUnresponsive().stuckWatts();
+    return homeWatts + sumUnresponsive().stuckWatts();
   }
 
   public RegionOutput add(RegionOutput other) {
@@ -129,9 +109,9 @@ public record RegionOutput(
     return new RegionOutput(
         deliveredWatts + sign * other.deliveredWatts,
         uninstructedWatts + sign * other.uninstructedWatts,
+        homeWatts + sign * other.homeWatts,
         commandWatts + sign * other.commandWatts,
         failedCommandWatts + sign * other.failedCommandWatts,
-        homes.add(other.homes, sign),
         gain.add(other.gain, sign),
         scaled.add(other.scaled, sign),
         fixed.add(other.fixed, sign),

@@ -5,6 +5,8 @@ import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
 import com.rubicell.dispatch.delivery.message.GatewayReport.Result;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class ReportSender {
     private final ReportedValues roster = new ReportedValues();
     private final ReportedValues limits = new ReportedValues();
     private final ReportedValues steadyOffsets = new ReportedValues();
+    private Int2IntMap unreportedOwnUse = new Int2IntOpenHashMap(0);
     private final List<Result> unreportedResults = new ArrayList<>();
 
     /** The next leader needs these, because their final records are not known to be committed. */
@@ -117,13 +120,18 @@ public final class ReportSender {
         : region.previousOffsets;
   }
 
-  /** Sets what a scan of one region has found. {@code steadyOffsets} must ascend. */
-  public void setScan(RegionSummary summary, OffsetValues limits, int[] steadyOffsets) {
+  /** Sets what a scan of one region has found. */
+  public void setScan(RegionSummary summary, OffsetValues limits, OffsetValues steadyOffsets) {
     Region region = changeRegion(summary.regionIndex());
     region.hasNewSummary |= !summary.equals(region.summary);
     region.summary = summary;
     region.limits.current = limits;
-    region.steadyOffsets.current = OffsetValues.ofOffsets(steadyOffsets);
+    region.steadyOffsets.current = steadyOffsets;
+  }
+
+  /** Replaces the battery's previous value, if that has not been sent. */
+  public void addOwnUse(int regionIndex, int offset, int watts) {
+    changeRegion(regionIndex).unreportedOwnUse.put(offset, watts);
   }
 
   /** {@code result} must hold all outcomes so far, because it replaces an earlier one. */
@@ -184,6 +192,7 @@ public final class ReportSender {
     List<OffsetValues.Delta> limits = new ArrayList<>();
     List<OffsetValues.Delta> steadyOffsets = new ArrayList<>();
     List<RegionSummary> summaries = new ArrayList<>();
+    List<GatewayReport.OwnUse> ownUse = new ArrayList<>();
     List<Result> results = new ArrayList<>();
     List<RegionProgress> progress = new ArrayList<>();
     for (int regionIndex : changedRegions.stream().toArray()) {
@@ -195,6 +204,14 @@ public final class ReportSender {
       region.steadyOffsets.addDelta(regionIndex, steadyOffsets);
       if (region.hasNewSummary && region.summary != null) {
         summaries.add(region.summary);
+      }
+      if (!region.unreportedOwnUse.isEmpty()) {
+        ownUse.add(
+            new GatewayReport.OwnUse(
+                regionIndex,
+                region.unreportedOwnUse.keySet().toIntArray(),
+                region.unreportedOwnUse.values().toIntArray()));
+        region.unreportedOwnUse = new Int2IntOpenHashMap(0);
       }
       if (region.hasNewProgress) {
         progress.add(new RegionProgress(regionIndex, region.openIndex, region.missedIndex));
@@ -220,6 +237,7 @@ public final class ReportSender {
         limits,
         steadyOffsets,
         summaries,
+        ownUse,
         results,
         progress);
   }

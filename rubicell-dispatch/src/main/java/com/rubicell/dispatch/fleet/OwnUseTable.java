@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
@@ -131,7 +132,7 @@ public final class OwnUseTable {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(values.toIntArray(), transferredWatts);
+    return new Snapshot(Arrays.copyOf(values.elements(), knownOffsets.length()), transferredWatts);
   }
 
   /** The table must be empty. */

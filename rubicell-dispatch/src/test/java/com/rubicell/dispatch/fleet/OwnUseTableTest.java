@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -85,6 +86,8 @@ final class OwnUseTableTest {
 
     var restored = new Fleet(codec.decode(codec.encode(fleet.captureSnapshot())));
 
+    assertArrayEquals(
+        codec.encode(fleet.captureSnapshot()), codec.encode(restored.captureSnapshot()));
     assertSums(restored, NORTH, 0, 1);
     assertSums(restored, SOUTH, 800, 1);
     assertEquals(-100, restored.getRegion(NORTH).getOwnUse().getTransferredWatts());

@@ -113,7 +113,7 @@ class OwnUseTest {
     connectHomes(_ -> sign * 800);
     inverters.forEach(inverter -> inverter.chargeWattHours = sign > 0 ? 15_900 : 100);
     fixture.runForMillis(3_000);
-    instructPower(sign * 16_000);
+    instructPower(sign * 16_000L);
     fixture.runForMillis(5_000);
 
     inverters.forEach(inverter -> inverter.homeWatts = sign * 1_300);

@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.fleet;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**

@@ -63,7 +63,6 @@ public sealed interface DispatchEntry
         SigningKeyRetirement,
         BidOfferLadders,
         MeasuredBaseline,
-        IdleOutput,
         DerivedBaseline,
         MeterCorrectionProposal,
         MeterCorrectionDecision,
@@ -82,6 +81,7 @@ public sealed interface DispatchEntry
         DeclarationChange,
         ShardRebalance,
         OwnUseEntry,
+        IdleOutput,
         ZoneSharesBatch {
 
   /** Returns the type number for the entry's header. */

@@ -191,6 +191,11 @@ final class Publisher implements SignatureExchange.Listener {
     return disagreementNanosByPeer.keySet().stream().sorted().map(NodeId::toString).toList();
   }
 
+  /** See {@link SignatureExchange#findFailure}. */
+  Optional<String> findSignatureFailure() {
+    return exchange.findFailure();
+  }
+
   @Override
   public void handleDisagreement(NodeId peer, SubjectId subject, String description) {
     if (disagreementNanosByPeer.put(peer, System.nanoTime()) == null) {

@@ -189,7 +189,7 @@ public final class Settler {
     settler.startCorrections();
     settler.startStorage();
     var keyLoop = new RetryLoop("keys", RETRY_INTERVAL, settler::reloadKeys);
-    settler.startLoop("keys", keyLoop, () -> keyLoop.findFailure().or(settler::findMissingKey));
+    settler.startLoop("keys", keyLoop, () -> keyLoop.findFailure().or(settler::findMissingKey).or(settler.publisher::findSignatureFailure));
     settler.startLoop("report", settler::reportProgress);
   }
 
@@ -305,6 +305,7 @@ public final class Settler {
         storage.prefetcher().hasEssentialFiles()
             && !store.mayLackDigests()
             && canSign
+            && publisher.findSignatureFailure().isEmpty()
             && linkFailure.isEmpty()
             && !isInMinority
             && !isStuck,
@@ -364,7 +365,10 @@ public final class Settler {
   }
 
   private Optional<String> findMissingKey() {
-    return Stream.of(catalog.getLastCompleteSeal() + 1, catalog.getFirstUnfinishedSeal())
+    return Stream.concat(
+            Stream.of(catalog.getLastCompleteSeal() + 1),
+            Stream.of(catalog.getFirstUnfinishedSeal())
+                .filter(seal -> keyRing.isSignerOfSeal(context.getNodeId(), seal)))
         .filter(seal -> store.isCaughtUp() && getUnretiredKeys().findSigningKey(seal).isEmpty())
         .findFirst()
         .map(

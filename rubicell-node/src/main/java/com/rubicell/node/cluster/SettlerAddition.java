@@ -35,6 +35,11 @@ public final class SettlerAddition {
         == previous.getSettings().settlerCount()) {
       return 0;
     }
+    // With the auditors' trust file, a restore lists a settler that its cluster directory predates.
+    NodeId addedSettler = directory.configuration().getSettings().getSettlers().getLast();
+    if (readTrustFile(directory).keys().stream().anyMatch(key -> key.signer().equals(addedSettler))) {
+      return 0;
+    }
     var applied = new ClusterDirectory(directory.root(), previous);
     if (readTrustFile(directory).getThreshold(Long.MAX_VALUE) < computeMajority(applied)) {
       throw new ConfigurationException(

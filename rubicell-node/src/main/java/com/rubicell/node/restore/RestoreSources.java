@@ -1,5 +1,7 @@
 package com.rubicell.node.restore;
 
+import java.util.stream.IntStream;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.dispatch.fleet.Registry;
@@ -111,7 +113,8 @@ final class RestoreSources {
   void requireCurrentTrustFile(Registry registry, long signedSealNumber) throws IOException {
     var revocations = new RevocationList();
     registry.getRevocationKeys().forEach(revocations::addKey);
-    for (NodeId settler : cluster.getTopology().getNodes(NodeRole.SETTLER)) {
+    int settlerCount = cluster.configuration().getSettings().settlerCount();
+    for (NodeId settler : listSettlers(registry, settlerCount)) {
       Registry.Fact announcement = registry.findLastAnnouncement(settler.toString()).orElse(null);
       // A key that has not started may have replaced the announced one, and not reached its host.
       if (announcement != null
@@ -129,10 +132,31 @@ final class RestoreSources {
                 + settler
                 + ", which dispatch entry "
                 + announcement.index()
-                + " announces. Use a cluster directory from after that rotate-key. If none exists, copy the auditors' trust file there and to each settler's directory, and rotate that key again after the restore");
+                + " announces. Use a cluster directory from after that rotate-key or add-settler. If none exists, follow 'Outdated trust file' in docs/restore.md");
       }
     }
+    if (trustFile.getThreshold(Long.MAX_VALUE) > settlerCount) {
+      throw new IOException(
+          "the trust file "
+              + cluster.getTrustFile()
+              + " requires the signatures of "
+              + trustFile.getThreshold(Long.MAX_VALUE)
+              + " settlers, but [hosts] lists "
+              + settlerCount
+              + ". Add the others, and run 'rubicell cluster update'");
+    }
     requireNoTrustInRetiredKeys(revocations);
+  }
+
+  /** Includes those that were added after this copy of the cluster directory was made. */
+  private static List<NodeId> listSettlers(Registry registry, int configuredCount) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> NodeId.of(NodeRole.SETTLER, index))
+        .takeWhile(
+            settler ->
+                settler.index() < configuredCount
+                    || registry.findLastAnnouncement(settler.toString()).isPresent())
+        .toList();
   }
 
   /** Settlers do not sign with a retired key, so the trust file must have its successor. */
@@ -163,12 +187,16 @@ final class RestoreSources {
     }
     for (TrustedKey key : trustFile.keys()) {
       long sealNumber = Math.max(firstUnsignedSeal, key.firstSeal());
-      List<NodeId> settlersWithoutKey =
+      List<KeyRing> signers =
           keyRings.stream()
+              .filter(keyRing -> keyRing.isSignerOfSeal(keyRing.settler(), sealNumber))
+              .toList();
+      List<NodeId> settlersWithoutKey =
+          signers.stream()
               .filter(keyRing -> lacksRetiredKey(keyRing, sealNumber))
               .map(KeyRing::settler)
               .toList();
-      if (2 * settlersWithoutKey.size() >= settlers.size()) {
+      if (2 * settlersWithoutKey.size() >= signers.size()) {
         throw new IOException(
             "seal "
                 + sealNumber

@@ -1,5 +1,7 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.attestation.VerificationKey;
+import com.rubicell.model.dispatch.KeyAnnouncement;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -236,6 +238,24 @@ class RestoreRestrictionsTest extends RestoreFixture {
                 key.signer(), SigningKey.generate(new SecureRandom()).getVerificationKey(), 5)
             .format());
     assertEquals(1, restoreEntries(SigningKeyRetirement.class, false).size());
+  }
+
+  @ParameterizedTest(name = "survivingEntryCount={0}")
+  @ValueSource(ints = {2, 3})
+  void refusesATrustFileFromBeforeASettlerWasAdded(int survivingEntryCount) throws IOException {
+    NodeId added = NodeId.parse("settler-3");
+    VerificationKey key = SigningKey.generate(new SecureRandom()).getVerificationKey();
+    appendEntry(dispatchLog, 1, new KeyAnnouncement(added.toString(), key.toBytes(), 5));
+    writeReplica("dispatch-0", dispatchLog.subList(0, survivingEntryCount), survivingEntryCount);
+    archiveRestrictions();
+
+    assertRefused("lacks the newest key of settler-3");
+
+    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile()).rotateKey(added, key, 5);
+    cluster.writeTrustFile(trustFile.raiseThreshold(6, 4));
+    assertRefused("requires the signatures of 4 settlers");
+    cluster.writeTrustFile(trustFile.raiseThreshold(6, 3));
+    assertEquals(1, restoreEntries(KeyAnnouncement.class, false).size());
   }
 
   @Test

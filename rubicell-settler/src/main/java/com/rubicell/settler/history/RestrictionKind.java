@@ -8,7 +8,7 @@ import com.rubicell.protocol.RecordCodec;
 /** How a restore treats a dispatch entry that no archived seal holds yet. */
 public enum RestrictionKind {
   /**
-   * It limits batteries or certificates, or ends such a limit. {@link UnsealedRestrictions}
+   * It limits batteries or certificates, ends such a limit, or shows that a trust file is outdated. {@link UnsealedRestrictions}
    * archives it at once, and a restore journals it again if it is lost.
    */
   ARCHIVED,
@@ -28,7 +28,8 @@ public enum RestrictionKind {
               : OVERRIDING;
       case EXCLUSION_BY_ID,
           EXCLUSION_EXPIRY,
-          REVOCATION,
+          KEY_ANNOUNCEMENT,
+ REVOCATION,
           IDENTITY_REVOCATION,
           SIGNING_KEY_RETIREMENT,
           RESTRICTION_ADDITION,
@@ -56,7 +57,7 @@ public enum RestrictionKind {
           SEAL,
           STATEMENT_DIGEST,
           ARCHIVE_PROGRESS,
-          KEY_ANNOUNCEMENT,
+          
           SHARD_ADDITION,
           REVISION_REQUEST,
           FLEET_IMPORT_END,

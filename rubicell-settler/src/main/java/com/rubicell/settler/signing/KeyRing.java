@@ -43,6 +43,19 @@ public record KeyRing(NodeId settler, TrustFile trustFile, List<SigningKey> sign
     return new KeyRing(settler, trustFile.withKeys(keys), signingKeys);
   }
 
+  /**
+   * Returns false if {@code node} was added after that seal. One that the trust file lacks counts,
+   * because the file may be outdated.
+   */
+  public boolean isSignerOfSeal(NodeId node, long sealNumber) {
+    return trustFile.keys().stream()
+            .filter(trusted -> trusted.signer().equals(node))
+            .mapToLong(TrustedKey::firstSeal)
+            .min()
+            .orElse(0)
+        <= sealNumber;
+  }
+
   Optional<TrustedKey> findSigner(long sealNumber, byte[] message, byte[] signature) {
     return listTrustedKeys(sealNumber)
         .filter(trusted -> trusted.key().verifySignature(message, signature))

@@ -1,5 +1,7 @@
 package com.rubicell.settler.signing;
 
+import com.rubicell.attestation.TrustFile;
+import java.util.stream.Stream;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -28,7 +30,9 @@ import java.util.function.Supplier;
  * it.
  *
  * <p>A result is complete only once a majority of the settlers has seen a quorum of its signatures,
- * so any majority includes a settler that knows it may be published.
+ * so any majority includes a settler that knows it may be published. That majority is of all
+ * settlers, but the quorum is a majority of those that sign the result's seal. A result that a peer
+ * has completed needs only that peer's number of signatures, since it may count one settler fewer.
  */
 public final class SignatureExchange {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -50,6 +54,7 @@ public final class SignatureExchange {
       Map<NodeId, VerifiedSignature> signatures,
       Map<NodeId, VerifiedSignature> receivedSignatures,
       Set<NodeId> peersWithQuorum,
+      Map<NodeId, Integer> completedSignatureCountByPeer,
       Runnable signedListener,
       Consumer<List<VerifiedSignature>> quorumHandler) {}
 
@@ -58,6 +63,7 @@ public final class SignatureExchange {
   private final Supplier<KeyRing> keyRing;
   private final Listener listener;
   private final Map<SubjectId, PendingProposal> pendingProposals = new LinkedHashMap<>();
+  private volatile Optional<String> failure = Optional.empty();
 
   public SignatureExchange(
       Environment environment, List<NodeId> peers, Supplier<KeyRing> keyRing, Listener listener) {
@@ -66,9 +72,29 @@ public final class SignatureExchange {
     this.keyRing = keyRing;
     this.listener = listener;
     environment.registerHandler(SignatureOffer.class, Set.of(NodeRole.SETTLER), this::handleOffer);
-    environment.scheduleRepeating(
-        RESEND_INTERVAL_NANOS,
-        () -> List.copyOf(pendingProposals.values()).forEach(this::offerProposal));
+    environment.scheduleRepeating(RESEND_INTERVAL_NANOS, this::resendProposals);
+  }
+
+  /** Describes a result that a peer has completed, and that this settler cannot. Thread-safe. */
+  public Optional<String> findFailure() {
+    return failure;
+  }
+
+  private void resendProposals() {
+    List.copyOf(pendingProposals.values()).forEach(this::offerProposal);
+    failure =
+        pendingProposals.values().stream()
+            .filter(pending -> !pending.completedSignatureCountByPeer().isEmpty())
+            .findFirst()
+            .map(
+                pending ->
+                    pending.completedSignatureCountByPeer().keySet()
+                        + " completed "
+                        + pending.proposal().subject()
+                        + ", but "
+                        + TrustFile.FILE_NAME
+                        + " accepts only the signatures of "
+                        + pending.receivedSignatures().keySet());
   }
 
   /**
@@ -85,6 +111,7 @@ public final class SignatureExchange {
             new TreeMap<>(),
             new TreeMap<>(),
             new HashSet<>(),
+            new TreeMap<>(),
             signedListener,
             quorumHandler);
     pendingProposals.put(proposal.subject(), pending);
@@ -107,7 +134,7 @@ public final class SignatureExchange {
                     pending,
                     key.signMessage(proposal.message()),
                     /* isReceived= */ peers.isEmpty()));
-    var offer = new SignatureOffer(attachSignatures(pending), false);
+    var offer = new SignatureOffer(attachSignatures(pending), false, 0);
     peers.forEach(peer -> environment.send(peer, offer));
     completeIfQuorum(pending);
   }
@@ -120,7 +147,7 @@ public final class SignatureExchange {
           .findCompletedProposal(subject)
           .ifPresent(
               completed ->
-                  compareAndReply(peer, offer, mergeSignatures(completed, offer.proposal())));
+                  compareAndReply(peer, offer, mergeSignatures(completed, offer.proposal()), completed.signatures().size()));
     } else {
       if (pending.proposal().hasSameResult(offer.proposal())) {
         offer
@@ -131,8 +158,11 @@ public final class SignatureExchange {
             && offer.proposal().signatures().size() >= getQuorumSize(pending)) {
           pending.peersWithQuorum().add(peer);
         }
+        if (peers.contains(peer) && offer.completedSignatureCount() > 0) {
+          pending.completedSignatureCountByPeer().put(peer, offer.completedSignatureCount());
+        }
       }
-      compareAndReply(peer, offer, attachSignatures(pending));
+      compareAndReply(peer, offer, attachSignatures(pending), 0);
       completeIfQuorum(pending);
     }
   }
@@ -155,9 +185,9 @@ public final class SignatureExchange {
         completed.subject(), completed.message(), completed.filesDigest(), signatures);
   }
 
-  private void compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal) {
+  private void compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal, int completedSignatureCount) {
     if (!offer.isReply()) {
-      environment.send(peer, new SignatureOffer(localProposal, true));
+      environment.send(peer, new SignatureOffer(localProposal, true, completedSignatureCount));
     }
     if (!localProposal.hasSameResult(offer.proposal())) {
       listener.handleDisagreement(
@@ -199,7 +229,12 @@ public final class SignatureExchange {
 
   /** Two quorums must intersect, even if the trust file accepts fewer signatures. */
   private int getQuorumSize(PendingProposal pending) {
-    return Math.max(getMajoritySize(), getThreshold(pending));
+    KeyRing keys = keyRing.get();
+    long signerCount =
+        Stream.concat(Stream.of(keys.settler()), peers.stream())
+            .filter(node -> keys.isSignerOfSeal(node, pending.proposal().subject().sealNumber()))
+            .count();
+    return Math.max((int) signerCount / 2 + 1, getThreshold(pending));
   }
 
   private int getThreshold(PendingProposal pending) {
@@ -207,11 +242,17 @@ public final class SignatureExchange {
   }
 
   private void completeIfQuorum(PendingProposal pending) {
-    if (pending.receivedSignatures().size() >= getQuorumSize(pending)
-        && pending.peersWithQuorum().size() + 1 >= getMajoritySize()) {
+    int signatureCount = pending.receivedSignatures().size();
+    boolean hasQuorum =
+        signatureCount >= getQuorumSize(pending)
+            && pending.peersWithQuorum().size() + 1 >= getMajoritySize();
+    boolean isCompletedByPeer =
+        pending.completedSignatureCountByPeer().values().stream()
+            .anyMatch(count -> signatureCount >= Math.max(count, getThreshold(pending)));
+    if (hasQuorum || isCompletedByPeer) {
       pendingProposals.remove(pending.proposal().subject());
       // Peers would otherwise get their own signatures back only with their next offer.
-      var result = new SignatureOffer(attachSignatures(pending), true);
+      var result = new SignatureOffer(attachSignatures(pending), true, signatureCount);
       peers.forEach(peer -> environment.send(peer, result));
       pending.quorumHandler().accept(List.copyOf(pending.receivedSignatures().values()));
     }

@@ -1,8 +1,13 @@
 package com.rubicell.settler.signing;
 
+import com.rubicell.protocol.Since;
 import com.rubicell.protocol.Message;
 import com.rubicell.protocol.MessageId;
 
-/** Sends a result to another settler, which replies with its own if it has one. */
+/**
+ * Sends a result to another settler, which replies with its own if it has one.
+ *
+ * @param completedSignatureCount the signatures with which the sender completed the result, or 0
+ */
 @MessageId(402)
-public record SignatureOffer(Proposal proposal, boolean isReply) implements Message {}
+public record SignatureOffer(Proposal proposal, boolean isReply, @Since(7) int completedSignatureCount) implements Message {}

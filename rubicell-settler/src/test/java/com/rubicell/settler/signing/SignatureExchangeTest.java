@@ -92,6 +92,64 @@ class SignatureExchangeTest {
   }
 
   @Test
+  void needsOnlyAMajorityOfTheSettlersThatSignTheSeal() {
+    trustFile =
+        new TrustFile(
+            "test",
+            1,
+            trustFile.keys().stream()
+                .map(
+                    key ->
+                        key.signer().index() == 0
+                            ? key
+                            : new TrustedKey(
+                                key.signer(), key.key(), SUBJECT.sealNumber() + 1, key.lastSeal()))
+                .toList());
+
+    submitAndRun(0, CORRECT);
+    assertCompletionCounts(0, 0, 0);
+    submitAndRun(1, CORRECT);
+    assertCompletionCounts(1, 1, 0);
+    submitAndRun(2, CORRECT);
+    assertCompletionCounts(1, 1, 1);
+  }
+
+  /** The added settler has no key yet, so it gets only the two signatures that were published. */
+  @Test
+  void completesWhatPeersThatCountOneSettlerFewerHaveCompleted() {
+    submitAndRun(0, CORRECT);
+    submitAndRun(1, CORRECT);
+    var added = new Participant(NodeId.of(NodeRole.SETTLER, 3));
+    var signatures = new ArrayList<VerifiedSignature>();
+
+    added.exchange.submitProposal(CORRECT, () -> {}, signatures::addAll);
+    runSimulation();
+
+    assertEquals(
+        NODES.subList(0, 2), signatures.stream().map(signature -> signature.key().signer()).toList());
+  }
+
+  @Test
+  void reportsAResultThatPeersCompletedWithKeysThatItsTrustFileLacks() {
+    settlers.get(2).outdatedTrustFile = Optional.of(trustFile);
+    for (int index = 0; index < 2; index++) {
+      SigningKey newKey = SigningKey.generate(new SecureRandom());
+      trustFile =
+          trustFile.rotateKey(NODES.get(index), newKey.getVerificationKey(), SUBJECT.sealNumber());
+      settlers.get(index).signingKeys.add(newKey);
+    }
+    IntStream.range(0, 3).forEach(index -> submitAndRun(index, CORRECT));
+    assertCompletionCounts(1, 1, 0);
+    assertTrue(settlers.get(2).exchange.findFailure().isPresent());
+
+    settlers.get(2).outdatedTrustFile = Optional.empty();
+    runSimulation();
+
+    assertCompletionCounts(1, 1, 1);
+    assertEquals(Optional.empty(), settlers.get(2).exchange.findFailure());
+  }
+
+  @Test
   void completesNothingAndRaisesAlarmsWhenAllDisagree() {
     submitAndRun(0, CORRECT);
     submitAndRun(1, WRONG_MESSAGE);
@@ -229,7 +287,7 @@ class SignatureExchangeTest {
     boolean hasSeenQuorum;
 
     Participant(NodeId node) {
-      signingKeys.add(KEYS.get(node.index()));
+      KEYS.stream().skip(node.index()).limit(1).forEach(signingKeys::add);
       exchange =
           new SignatureExchange(
               simulation.startNode(node),

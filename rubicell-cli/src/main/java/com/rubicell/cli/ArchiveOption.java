@@ -5,9 +5,9 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.settler.archive.Archive;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.history.ArchivedHistory;
-import com.rubicell.settler.history.LatestHistory;
+import com.rubicell.settler.history.ArchivedEpochs;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,8 +34,12 @@ final class ArchiveOption {
 
   ArchivedHistory openHistory(ClusterDirectory cluster) throws IOException {
     TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
-    FileSource archive = openArchive(cluster);
-    var history = LatestHistory.findHistory(cluster.configuration(), List.of(archive), trustFile);
+    ListableSource archive = openArchive(cluster);
+    // A tie goes to the earlier epoch, which is that of a cluster directory that is still in use.
+    ArchivedEpochs.History history =
+        ArchivedEpochs.readEpochs(cluster.configuration(), List.of(archive), trustFile)
+            .listLatestHistories()
+            .getFirst();
     return new ArchivedHistory(List.of(history.layout().createView(archive)), trustFile);
   }
 }

@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import java.util.OptionalInt;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.ArchiveSetup;
@@ -46,6 +47,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The new epoch (default: the configured one plus 1).")
   private @Nullable Integer epoch;
 
+  @Option(
+      names = "--from-epoch",
+      paramLabel = "NUMBER",
+      description = "The epoch whose history to continue, if the archive has an abandoned restore.")
+  private @Nullable Integer continuedEpoch;
+
   @Option(names = "--dry-run", description = "Check the journals and report, but change nothing.")
   private boolean isDryRun;
 
@@ -86,6 +93,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return new ClusterRestorer(
         cluster,
         epoch == null ? cluster.configuration().getSettings().epoch() + 1 : epoch,
+        continuedEpoch == null ? OptionalInt.empty() : OptionalInt.of(continuedEpoch),
         archive.openArchive(cluster),
         receiptsFile == null ? List.of() : TrustInputs.readReceipts(receiptsFile),
         acceptsGaps);

@@ -1,5 +1,6 @@
 package com.rubicell.consensus.storage;
 
+import java.util.NavigableMap;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.disk.Disk;
 import java.util.Map;
@@ -14,6 +15,7 @@ public final class StoredLog {
   private final SegmentReader reader;
   private final LogTail tail;
   private final Disk disk;
+  private final long lastIntactIndex;
   private final Map<Long, Map<Long, Long>> frameOffsetsBySegment = new TreeMap<>();
 
   private StoredLog(Disk disk, ReplicaMetadata metadata) {
@@ -22,6 +24,27 @@ public final class StoredLog {
     segments = SegmentFormat.FILE_NAME.listIndexes(disk);
     reader = new SegmentReader(disk::read);
     tail = ReplicaDirectory.readTail(disk, metadata.anchor().committed());
+    lastIntactIndex = findLastIntactIndex();
+  }
+
+  /** An intact successor that does not continue the tail is left over from a truncation. */
+  private long findLastIntactIndex() {
+    EntryBoundary last = tail.getLastBoundary();
+    long intactIndex = last.index();
+    for (long segmentIndex : segments.tailSet(last.segmentIndex(), true)) {
+      long offset = segmentIndex == last.segmentIndex() ? last.endOffset() : 0;
+      for (Map.Entry<Long, Long> frame :
+          findFrames(segmentIndex, offset).tailMap(last.index(), false).entrySet()) {
+        long index = frame.getKey();
+        if (new SegmentCursor(disk::read, segmentIndex, frame.getValue()).readEntry(index).isPresent()) {
+          if (index == last.index() + 1) {
+            return last.index();
+          }
+          intactIndex = Math.max(intactIndex, index);
+        }
+      }
+    }
+    return intactIndex;
   }
 
   /** Returns empty if {@code disk} has no replica. */
@@ -42,12 +65,18 @@ public final class StoredLog {
     return tail.getLastBoundary();
   }
 
+  /** Exceeds the index of {@link #getLastBoundary} if a corrupt entry follows that. */
+  public long getLastIntactIndex() {
+    return lastIntactIndex;
+  }
+
   /** Returns empty if the entry is absent or corrupt. */
   public Optional<Entry> readEntry(long index) {
-    if (index > tail.getBaseIndex()) {
-      return index > getLastBoundary().index()
-          ? Optional.empty()
-          : Optional.of(tail.getEntry(index));
+    if (index > lastIntactIndex) {
+      return Optional.empty();
+    }
+    if (index > tail.getBaseIndex() && index <= getLastBoundary().index()) {
+      return Optional.of(tail.getEntry(index));
     }
     return Optional.ofNullable(segments.floor(index))
         .filter(segmentIndex -> segmentIndex >= metadata.anchor().firstIndex())
@@ -61,13 +90,13 @@ public final class StoredLog {
   /** A damaged header hides the offsets of all later frames from a sequential read. */
   private Optional<Entry> searchDamagedSegment(long segmentIndex, long index) {
     Map<Long, Long> offsetByIndex =
-        frameOffsetsBySegment.computeIfAbsent(
-            segmentIndex,
-            _ ->
-                new SegmentCursor(disk::read, segmentIndex, 0)
-                    .findRemainingFrames(
-                        disk.getSize(SegmentFormat.FILE_NAME.formatName(segmentIndex))));
+        frameOffsetsBySegment.computeIfAbsent(segmentIndex, _ -> findFrames(segmentIndex, 0));
     return Optional.ofNullable(offsetByIndex.get(index))
         .flatMap(offset -> new SegmentCursor(disk::read, segmentIndex, offset).readEntry(index));
+  }
+
+  private NavigableMap<Long, Long> findFrames(long segmentIndex, long offset) {
+    return new SegmentCursor(disk::read, segmentIndex, offset)
+        .findRemainingFrames(disk.getSize(SegmentFormat.FILE_NAME.formatName(segmentIndex)));
   }
 }

@@ -18,7 +18,7 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.settler.archive.EpochLayout;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.StoredSeal;
 import com.rubicell.settler.snapshot.ArchivedSnapshots;
@@ -59,13 +59,26 @@ public final class ClusterRestorer {
   private final List<String> ignoredDisks = new ArrayList<>();
   private int previousEpoch;
 
+  public ClusterRestorer(
+      ClusterDirectory oldCluster,
+      int epoch,
+      ListableSource archive,
+      List<Receipt> receipts,
+      boolean acceptsGaps)
+      throws IOException {
+    this(oldCluster, epoch, OptionalInt.empty(), archive, receipts, acceptsGaps);
+  }
+
   /**
    * Unless {@code acceptsGaps}, a committed entry that is needed and exists nowhere is an error.
+   *
+   * @param continuedEpoch selects a history of the archive; see {@link HistorySelector}
    */
   public ClusterRestorer(
       ClusterDirectory oldCluster,
       int epoch,
-      FileSource archive,
+      OptionalInt continuedEpoch,
+      ListableSource archive,
       List<Receipt> receipts,
       boolean acceptsGaps)
       throws IOException {
@@ -81,13 +94,17 @@ public final class ClusterRestorer {
                 .configuration()
                 .edit(document -> document.withObjectProperty("cluster").put("epoch", epoch)));
     settings = cluster.configuration().getSettings();
-    sources = new RestoreSources(oldCluster, archive);
-    EpochLayout layout = sources.getLatestHistory().layout();
-    requireNewEpoch(epoch, sources.getLatestHistory().lastUsedEpoch(), "the archive");
+    sources = new RestoreSources(oldCluster, archive, continuedEpoch);
+    EpochLayout layout = sources.getLayout();
+    requireNewEpoch(epoch, sources.getEpochs().getLastEpoch(), "the archive");
     previousEpoch = Math.max(previousEpoch, layout.findLastEpoch());
     TrustFile trustFile = sources.getTrustFile();
-    List<FileSource> stores = sources.getStores();
+    List<ListableSource> stores = sources.getStores();
     history = new ArchivedHistory(stores, trustFile);
+    sources
+        .getEpochs()
+        .listOtherHistories(history)
+        .forEach(other -> ignoredDisks.add("the archive's other history, of " + other));
     snapshots = new ArchivedSnapshots(stores, trustFile, history.getLastManifestNumber());
     lastArchivedSeal =
         new ArchivedHistory(List.of(layout.createView(archive)), trustFile).findLastSignedSeal();
@@ -126,8 +143,7 @@ public final class ClusterRestorer {
   private ClusterConfiguration createConfiguration(RestoreReport.Journal dispatch) {
     EpochLayout layout =
         sources
-            .getLatestHistory()
-            .layout()
+            .getLayout()
             .addEpoch(settings.epoch(), history.getLastManifestNumber() + 1);
     // A directory that missed a restore does not know whether that one lost entries.
     boolean isDirectoryCurrent = previousEpoch == oldCluster.configuration().getSettings().epoch();

@@ -7,7 +7,7 @@ import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.protocol.NodeId;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.history.ArchivedRestrictions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ record LostRestrictions(
   static LostRestrictions findRestrictions(
       RecoveredJournal journal,
       List<Entry> partsInGaps,
-      List<FileSource> stores,
+      List<ListableSource> stores,
       List<NodeId> settlers,
       int firstEpoch,
       int lastEpoch,

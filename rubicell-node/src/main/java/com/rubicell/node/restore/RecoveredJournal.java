@@ -88,7 +88,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
         lastHeader = Optional.of(entry.get().header());
         recordRestriction(entry.get());
         consumer.accept(entry.get());
-      } else if (index > recordedCommitIndex || (journalId == JournalIds.DISPATCH && index == 1)) {
+      } else if ((index > recordedCommitIndex && !merger.hasStoredIndex(index)) || (journalId == JournalIds.DISPATCH && index == 1)) {
         break;
       } else {
         addGap(index, index);
@@ -394,7 +394,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
               + replica.dataDirectory()
               + " conflict with the other copies of journal "
               + journalId
-              + "; move aside the data that belongs to another cluster");
+              + "; move aside the data that belongs to another cluster, or pass --from-epoch if the archive also has an abandoned restore");
     }
   }
 
@@ -402,7 +402,8 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   private JournalMerger openMerger() {
     var sources = new ArrayList<>(history.openSignedSources(journalId));
     replicas.forEach(replica -> sources.add(replica.openCommittedEntries()));
-    sources.addAll(history.openUnsignedSources(journalId));
+    int replicaEpoch = replicas.stream().mapToInt(SurvivingReplica::epoch).max().orElse(0);
+    sources.addAll(history.openUnsignedSources(journalId, replicaEpoch));
     replicas.forEach(replica -> sources.add(replica.openUncertainEntries()));
     return new JournalMerger(sources, hashByIndex);
   }

@@ -1,5 +1,7 @@
 package com.rubicell.node.restore;
 
+import java.util.OptionalInt;
+import com.rubicell.settler.archive.EpochLayout;
 import java.util.stream.IntStream;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.attestation.TrustFile;
@@ -13,10 +15,10 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RevocationList;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.history.ArchivedHistory;
-import com.rubicell.settler.history.LatestHistory;
+import com.rubicell.settler.history.ArchivedEpochs;
 import com.rubicell.settler.history.RetryingFileSource;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.settler.signing.KeyRing;
@@ -36,35 +38,37 @@ import java.util.stream.Stream;
  */
 final class RestoreSources {
   private final ClusterDirectory cluster;
-  private final List<FileSource> archives;
-  private final List<FileSource> stores;
+  private final List<ListableSource> archives;
+  private final List<ListableSource> stores;
   private final TrustFile trustFile;
   private final long lastArchivedSeal;
-  private final LatestHistory latestHistory;
+  private final ArchivedEpochs epochs;
+  private final EpochLayout layout;
 
-  RestoreSources(ClusterDirectory cluster, FileSource archive) throws IOException {
+  RestoreSources(ClusterDirectory cluster, ListableSource archive, OptionalInt continuedEpoch) throws IOException {
     this.cluster = cluster;
     trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
     var configuration =
         cluster
             .configuration()
             .getSection(ArchiveConfiguration.TABLE_NAME, ArchiveConfiguration.class);
-    List<FileSource> wholeArchives =
+    List<ListableSource> wholeArchives =
         addDirectories(
             List.of(archive),
             settler -> configuration.resolveDirectory(cluster.getHostDirectory(settler)));
-    latestHistory = LatestHistory.findHistory(cluster.configuration(), wholeArchives, trustFile);
-    archives = wholeArchives.stream().map(latestHistory.layout()::createView).toList();
+    epochs = ArchivedEpochs.readEpochs(cluster.configuration(), wholeArchives, trustFile);
+    layout = HistorySelector.selectHistory(cluster, epochs, continuedEpoch).layout();
+    archives = wholeArchives.stream().map(layout::createView).toList();
     stores = addDirectories(archives, cluster::getDataDirectory);
     long sealNumber = 0;
-    for (FileSource source : archives) {
+    for (ListableSource source : archives) {
       sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(source));
     }
     lastArchivedSeal = sealNumber;
   }
 
   /** Returns the archive, each host's own archive directory, and each settler's data directory. */
-  List<FileSource> getStores() {
+  List<ListableSource> getStores() {
     return stores;
   }
 
@@ -73,8 +77,13 @@ final class RestoreSources {
     return lastArchivedSeal;
   }
 
-  LatestHistory getLatestHistory() {
-    return latestHistory;
+  ArchivedEpochs getEpochs() {
+    return epochs;
+  }
+
+  /** Returns that of the history to continue. */
+  EpochLayout getLayout() {
+    return layout;
   }
 
   TrustFile getTrustFile() {
@@ -251,9 +260,9 @@ final class RestoreSources {
    * Returns {@code sources}, followed by each settler's directory that exists. All resume a failed
    * read.
    */
-  private List<FileSource> addDirectories(
-      List<FileSource> sources, Function<NodeId, Path> directoryOfSettler) {
-    Stream<FileSource> directories =
+  private List<ListableSource> addDirectories(
+      List<ListableSource> sources, Function<NodeId, Path> directoryOfSettler) {
+    Stream<ListableSource> directories =
         cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
             .map(directoryOfSettler)
             .filter(directory -> !Files.notExists(directory))

@@ -152,7 +152,7 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
   }
 
   EntrySource openUncertainEntries() {
-    return new EntrySource(dataDirectory.toString(), false, log::readEntry)
+    return new EntrySource(dataDirectory.toString(), false, log::readEntry, log.getLastIntactIndex())
         .limitToRange(log.getCommitBoundary().index() + 1, Long.MAX_VALUE);
   }
 }

@@ -1,5 +1,9 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.settler.archive.FileSource;
+import java.util.Locale;
+import java.util.stream.LongStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,7 +21,7 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.ByteArrayInputStream;
@@ -92,7 +96,7 @@ class RestoreArchiveTest extends RestoreFixture {
           return getArchive().openFile(path);
         };
 
-    assertEquals(2, openRestorer(archive, false).checkRestore().lastSeal());
+    assertEquals(2, openRestorer(addListing(archive), false).checkRestore().lastSeal());
     assertFalse(failedPaths.isEmpty());
   }
 
@@ -119,7 +123,7 @@ class RestoreArchiveTest extends RestoreFixture {
 
     assertEquals(
         2,
-        new ClusterRestorer(cluster, settings.epoch() + 1, archive, List.of(receipt), true)
+        new ClusterRestorer(cluster, settings.epoch() + 1, addListing(archive), List.of(receipt), true)
             .checkRestore()
             .lastSeal());
 
@@ -325,8 +329,46 @@ class RestoreArchiveTest extends RestoreFixture {
     assertLogStartsWith(dispatchLog, "dispatch-4");
   }
 
+  @Test
+  void findsTheSealsAfterALongRunOfMissingOnes() throws IOException {
+    for (int sealNumber = 3; sealNumber <= 70; sealNumber++) {
+      appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of()));
+      appendSeal(sealNumber);
+    }
+    Path archive = getArchive().rootDirectory();
+    publishSeals(archive);
+    for (int sealNumber = 2; sealNumber < 69; sealNumber++) {
+        Files.delete(archive.resolve(String.format(Locale.ROOT, "manifests/%010d.json", sealNumber)));
+        Directories.deleteRecursively(archive.resolve("seals/" + sealNumber));
+    }
+
+    assertRefused("move the manifests and files of seal 2");
+
+    Files.delete(archive.resolve("manifests/0000000069.json"));
+    Files.delete(archive.resolve("manifests/0000000070.json"));
+    assertRefused("pass --accept-gaps");
+    assertEquals(
+        dispatchLog.size(), createRestorer(true).checkRestore().journals().getFirst().lastIndex());
+  }
+
+  /** A listing is a request for its directory, and can fail as one. */
+  private ListableSource addListing(FileSource source) {
+    return new ListableSource() {
+      @Override
+      public Optional<InputStream> openFile(String path) throws IOException {
+        return source.openFile(path);
+      }
+
+      @Override
+      public List<String> listNames(String directory, String afterName) throws IOException {
+        source.hasFile(directory + "absent");
+        return getArchive().listNames(directory, afterName);
+      }
+    };
+  }
+
   /** An archive in which the first {@code failureCount} downloads of one file fail halfway. */
-  private final class FailingArchive implements FileSource {
+  private final class FailingArchive implements ListableSource {
     private final String failingPath;
     private int failureCount;
 
@@ -353,6 +395,11 @@ class RestoreArchiveTest extends RestoreFixture {
             }
           });
     }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+return getArchive().listNames(directory, afterName);
+  }
 
     @Override
     public String toString() {

@@ -1,5 +1,7 @@
 package com.rubicell.node.restore;
 
+import java.util.OptionalInt;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.model.statement.StatementJson;
@@ -58,6 +60,36 @@ class RestoreEpochsTest extends RestoreFixture {
 
     assertEquals(3, restoreToThirdEpoch().lastSeal());
     assertEquals(List.of("3:4"), readEpochFirstSeals());
+  }
+
+  @Test
+  void asksWhichHistoryToContinueIfBothSealedThePeriod() throws IOException {
+    sealSamePeriodOnOldMachines();
+
+    assertFailure("Pass --from-epoch", this::restoreToThirdEpoch);
+
+    RestoreReport report =
+        new ClusterRestorer(cluster, 3, OptionalInt.of(1), getArchive(), List.of(), false)
+            .restoreCluster();
+    assertEquals(dispatchLog.size(), report.journals().getFirst().lastIndex());
+    assertEquals(List.of("3:3"), readEpochFirstSeals());
+    assertTrue(report.ignoredDisks().getFirst().contains("epoch 2 up to seal 2"));
+  }
+
+  @Test
+  void breaksATieByTheEpochOfTheSurvivingDisks() throws IOException {
+    sealSamePeriodOnOldMachines();
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+
+    assertEquals(2, restoreToThirdEpoch().lastSeal());
+    assertEquals(List.of("3:3"), readEpochFirstSeals());
+  }
+
+  private void sealSamePeriodOnOldMachines() throws IOException {
+    appendSeal(2);
+    Directories.deleteRecursively(archive.resolve("manifests"));
+    Directories.deleteRecursively(archive.resolve("seals"));
+    publishSeals(archive);
   }
 
   private RestoreReport restoreToThirdEpoch() throws IOException {

@@ -41,7 +41,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.DirectoryArchive;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
 import com.rubicell.verifier.store.RangeSpool;
@@ -207,7 +207,7 @@ abstract class RestoreFixture {
   }
 
   /** Opens the cluster directory again, as each run of the command does. */
-  ClusterRestorer openRestorer(FileSource archive, boolean acceptsGaps) throws IOException {
+  ClusterRestorer openRestorer(ListableSource archive, boolean acceptsGaps) throws IOException {
     ClusterDirectory current = ClusterDirectory.open(cluster.root());
     return new ClusterRestorer(
         current,

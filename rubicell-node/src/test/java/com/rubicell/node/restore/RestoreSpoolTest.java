@@ -201,6 +201,15 @@ class RestoreSpoolTest extends RestoreFixture {
   }
 
   @Test
+  void readsTheRangesOfASealWhoseOwnFileWasNotWritten() throws IOException {
+    appendSealAndSmallEntries();
+    assertTrue(startSpool(dispatchLog, shardLog).completeNextSeal().isPresent());
+    Files.delete(getStore().resolve("seals/1/seal.entries"));
+
+    assertBothLogsAreRestored();
+  }
+
+  @Test
   void countsTheJournalOfAnAddedShardBeforeItsFirstSeal() throws IOException {
     appendEntry(dispatchLog, 1, new ShardAddition("test", 1));
 

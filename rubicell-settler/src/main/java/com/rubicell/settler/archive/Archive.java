@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The long-term copy of sealed entries, statements and manifests. Settlers may share one. */
-public interface Archive extends FileSource {
+public interface Archive extends ListableSource {
   /** Creates or replaces {@code path} atomically and durably with the content of {@code source}. */
   void uploadFile(String path, Path source) throws IOException;
 

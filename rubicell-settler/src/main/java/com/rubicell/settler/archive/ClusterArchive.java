@@ -29,6 +29,12 @@ record ClusterArchive(
   }
 
   @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+    requireMarker();
+    return layout.createView(storage).listNames(directory, afterName);
+  }
+
+  @Override
   public void uploadFile(String path, Path source) throws IOException {
     requireMarker();
     storage.uploadFile(layout.mapPath(path), source);
@@ -59,7 +65,7 @@ record ClusterArchive(
 
   /** A seal that this cluster signed shows whose an archive is. A bucket cannot be unmounted. */
   private void requireOwnFiles() throws IOException {
-    FileSource view = layout.createView(storage);
+    ListableSource view = layout.createView(storage);
     long sealNumber = ManifestFiles.findLastSealNumber(view);
     if (ManifestFiles.readSignedManifest(view, sealNumber, trustFile.get()).isEmpty()
         && !(storage instanceof S3Archive)) {

@@ -1,5 +1,7 @@
 package com.rubicell.settler.archive;
 
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
 import com.rubicell.model.statement.RelativePaths;
 import com.rubicell.transport.PageCache;
 import com.rubicell.verifier.store.SyncingOutputStream;
@@ -42,6 +44,20 @@ public record DirectoryArchive(Path rootDirectory, boolean bypassesCache) implem
       return Optional.of(Files.newInputStream(file));
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+    try (Stream<Path> files = Files.list(rootDirectory.resolve(directory))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.compareTo(afterName) > 0)
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

@@ -1,5 +1,6 @@
 package com.rubicell.settler.archive;
 
+import java.util.ArrayList;
 import com.rubicell.configuration.ClusterConfiguration;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,11 @@ public record EpochLayout(List<Start> starts) {
       Pattern.compile("(?:seals|manifests|snapshots)/([0-9]{1,18})[-./]");
 
   /** The restore to {@code epoch} continued the history at {@code firstSeal}. */
-  public record Start(int epoch, long firstSeal) {}
+  public record Start(int epoch, long firstSeal) {
+    private String formatDirectory() {
+      return "epochs/" + epoch + "/";
+    }
+  }
 
   public static EpochLayout fromConfiguration(ClusterConfiguration configuration) {
     return new EpochLayout(
@@ -60,20 +65,36 @@ public record EpochLayout(List<Start> starts) {
     return starts.reversed().stream()
         .filter(start -> start.firstSeal() <= sealNumber)
         .findFirst()
-        .map(start -> "epochs/" + start.epoch() + "/" + path)
+        .map(start -> start.formatDirectory() + path)
         .orElse(path);
   }
 
   /** Returns this history's files in {@code archive}, by their paths in a settler's directory. */
-  public FileSource createView(FileSource archive) {
+  public ListableSource createView(ListableSource archive) {
     return new View(this, archive);
   }
 
-  private record View(EpochLayout layout, FileSource archive) implements FileSource {
+  private record View(EpochLayout layout, ListableSource archive) implements ListableSource {
     @Override
     public Optional<InputStream> openFile(String path) throws IOException {
       return archive.openFile(layout.mapPath(path));
     }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+      var names = new ArrayList<String>();
+      for (String root :
+          Stream.concat(Stream.of(""), layout.starts.stream().map(Start::formatDirectory)).toList()) {
+        for (String name : archive.listNames(root + directory, afterName)) {
+          // The separator completes the path of a seal's subdirectory.
+          String path = directory + name + "/";
+          if (layout.mapPath(path).equals(root + path)) {
+            names.add(name);
+          }
+        }
+      }
+      return names;
+  }
 
     @Override
     public String toString() {

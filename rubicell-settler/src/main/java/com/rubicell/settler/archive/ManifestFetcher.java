@@ -15,7 +15,7 @@ public final class ManifestFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManifestFetcher.class);
 
   private final Catalog catalog;
-  private final FileSource archive;
+  private final ListableSource archive;
   private final FileSource peers;
   private final Supplier<TrustFile> trustFile;
   private final AtomicLong fetchedCount = new AtomicLong();
@@ -23,7 +23,7 @@ public final class ManifestFetcher {
   private long lastAttemptSeal;
 
   public ManifestFetcher(
-      Catalog catalog, FileSource archive, FileSource peers, Supplier<TrustFile> trustFile) {
+      Catalog catalog, ListableSource archive, FileSource peers, Supplier<TrustFile> trustFile) {
     this.catalog = catalog;
     this.archive = archive;
     this.peers = peers;
@@ -35,7 +35,7 @@ public final class ManifestFetcher {
    * whether the archive or every peer confirmed that it has no later seal.
    */
   public boolean fetchAllManifests() throws IOException {
-    var sources = new ArrayList<>(List.of(archive, peers));
+    var sources = new ArrayList<FileSource>(List.of(archive, peers));
     long lastArchivedSeal = 0;
     try {
       lastArchivedSeal = ManifestFiles.findLastSealNumber(archive);
@@ -65,7 +65,7 @@ public final class ManifestFetcher {
 
   /** Fetches those of {@code ids} that are available. */
   public void fetchManifests(List<ManifestId> ids) throws IOException {
-    var sources = new ArrayList<>(List.of(archive, peers));
+    var sources = new ArrayList<FileSource>(List.of(archive, peers));
     for (ManifestId id : ids) {
       fetchManifest(id, sources);
     }

@@ -17,9 +17,6 @@ public final class ManifestFiles {
   private static final String CORRECTED_PERIODS = "corrected_periods";
   private static final int MAX_BYTES = 256 << 20;
 
-  /** How far beyond a missing manifest to look for evidence that it was lost, not unwritten. */
-  private static final int GAP_SEARCH_COUNT = 64;
-
   /** Seven years of half-hour periods. */
   private static final long MAX_SEARCH_STEP = 1 << 17;
 
@@ -108,28 +105,29 @@ public final class ManifestFiles {
             "format_version must be from 1 to " + FORMAT_VERSION + ", but was " + version));
   }
 
-  /**
-   * Returns the number of the last seal in {@code source}, or 0. Manifests are stored in order, so
-   * a binary search needs no permission to list a bucket.
-   */
-  public static long findLastSealNumber(FileSource source) throws IOException {
-    long lastSealNumber = 0;
-    long next = 1;
-    while (next <= lastSealNumber + GAP_SEARCH_COUNT) {
-      if (hasManifest(source, next)) {
-        lastSealNumber = findEndOfRun(source, next);
-        next = lastSealNumber;
-      }
-      next++;
-    }
-    return lastSealNumber;
+  /** Returns the number of the last seal in {@code source}, or 0. */
+  public static long findLastSealNumber(ListableSource source) throws IOException {
+    return findLastSealNumber(source, source);
   }
 
   /**
-   * Returns a seal from {@code firstSealNumber} that has a manifest while its successor has none.
+   * A binary search in {@code probedSource} skips the seals that are stored in order, so the listing
+   * is empty unless some are lost.
    */
-  private static long findEndOfRun(FileSource source, long firstSealNumber) throws IOException {
-    long sealNumber = firstSealNumber;
+  static long findLastSealNumber(ListableSource source, FileSource probedSource)
+      throws IOException {
+    long endOfRun = findEndOfRun(probedSource);
+    String fileName = ManifestId.forSeal(endOfRun).formatPath().substring(DIRECTORY.length());
+    return source.listNames(DIRECTORY, fileName).stream()
+        .flatMap(name -> ManifestId.parseFileName(name).stream())
+        .filter(ManifestId::isSeal)
+        .mapToLong(ManifestId::sealNumber)
+        .reduce(endOfRun, Math::max);
+  }
+
+  /** Returns 0 or a seal that has a manifest, whose successor has none. */
+  private static long findEndOfRun(FileSource source) throws IOException {
+    long sealNumber = 0;
     for (long step = MAX_SEARCH_STEP; step > 0; step /= 2) {
       while (hasManifest(source, sealNumber + step)) {
         sealNumber += step;

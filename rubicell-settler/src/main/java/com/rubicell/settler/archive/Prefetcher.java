@@ -20,7 +20,7 @@ public final class Prefetcher {
   private final FileCache cache;
   private final Archiver archiver;
   private final ManifestFetcher fetcher;
-  private final FileSource archive;
+  private final ListableSource archive;
   private final FileSource peers;
   private final RequiredFiles requiredFiles;
   private final int retainedSealCount;
@@ -35,7 +35,7 @@ public final class Prefetcher {
       FileCache cache,
       Archiver archiver,
       ManifestFetcher fetcher,
-      FileSource archive,
+      ListableSource archive,
       FileSource peers,
       RequiredFiles requiredFiles,
       int retainedSealCount) {

@@ -1,5 +1,10 @@
 package com.rubicell.settler.archive;
 
+import io.minio.Result;
+import io.minio.ListObjectsArgs;
+import io.minio.messages.Item;
+import java.util.ArrayList;
+import java.util.List;
 import io.minio.GetObjectArgs;
 import io.minio.MinioClient;
 import io.minio.PutObjectArgs;
@@ -54,12 +59,38 @@ final class S3Archive implements Archive {
           client.getObject(
               GetObjectArgs.builder().bucket(bucket).object(keyPrefix + path).build()));
     } catch (MinioException | IllegalStateException | ProviderException e) {
-      if (e instanceof ErrorResponseException response
-          && "NoSuchKey".equals(response.errorResponse().code())) {
+      if (isAbsentKey(e)) {
         return Optional.empty();
       }
       throw new IOException("cannot read " + this + path + ": " + e.getMessage(), e);
     }
+  }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+    String prefix = keyPrefix + directory;
+    var names = new ArrayList<String>();
+    try {
+      for (Result<Item> result :
+          client.listObjects(
+              ListObjectsArgs.builder()
+                  .bucket(bucket)
+                  .prefix(prefix)
+                  .startAfter(afterName.isEmpty() ? null : prefix + afterName)
+                  .build())) {
+        names.add(result.get().objectName().substring(prefix.length()).replace("/", ""));
+      }
+    } catch (MinioException | IllegalStateException | ProviderException e) {
+      if (!isAbsentKey(e)) {
+        throw new IOException("cannot list " + this + directory + ": " + e.getMessage(), e);
+      }
+    }
+    return names;
+  }
+
+  private static boolean isAbsentKey(Exception error) {
+    return error instanceof ErrorResponseException response
+        && "NoSuchKey".equals(response.errorResponse().code());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.rubicell.settler.archive;
 
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,6 +57,11 @@ public final class TimeoutArchive implements Archive {
   @Override
   public Optional<InputStream> openFile(String path) throws IOException {
     return executeCall(() -> archive.openFile(path), 0).map(TimeoutStream::new);
+  }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+    return executeCall(() -> archive.listNames(directory, afterName), 0);
   }
 
   @Override

@@ -7,7 +7,7 @@ import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settler.archive.DamagedFileException;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.archive.ManifestFiles;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
@@ -42,7 +42,7 @@ public final class ArchivedHistory {
   }
 
   /** Those of the latest epoch first, because two epochs may have different seals of one number. */
-  private final List<FileSource> stores;
+  private final List<ListableSource> stores;
 
   private final TrustFile trustFile;
 
@@ -50,10 +50,13 @@ public final class ArchivedHistory {
   private final List<Runnable> fileClosers = new ArrayList<>();
 
   private final long lastManifestNumber;
+
+  /** Its files may be incomplete, because a settler or an upload stopped among them. */
   private final long lastStoredSealNumber;
+
   private final Optional<StoredSeal> lastSignedSeal;
 
-  public ArchivedHistory(List<FileSource> sources, TrustFile trustFile) throws IOException {
+  public ArchivedHistory(List<ListableSource> sources, TrustFile trustFile) throws IOException {
     stores =
         sources.stream()
             .map(RetryingFileSource::wrapSource)
@@ -61,13 +64,15 @@ public final class ArchivedHistory {
             .toList();
     this.trustFile = trustFile;
     long sealNumber = 0;
-    for (FileSource store : stores) {
+    for (ListableSource store : stores) {
       sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(store));
     }
     lastManifestNumber = sealNumber;
     lastSignedSeal = readLastSignedSeal();
-    while (findSeal(sealNumber + 1).isPresent()) {
-      sealNumber++;
+    for (ListableSource store : stores) {
+      for (String name : store.listNames(SealFiles.DIRECTORY + "/", "")) {
+        sealNumber = Math.max(sealNumber, name.matches("[0-9]{1,9}") ? Long.parseLong(name) : 0);
+      }
     }
     lastStoredSealNumber = sealNumber;
   }
@@ -91,6 +96,10 @@ public final class ArchivedHistory {
 
   /** Returns the latest epoch in which a settler has spooled entries of a journal, or 0. */
   public int findLastSpoolEpoch(int journalId) {
+    return findLastSpoolEpoch(stores, journalId);
+  }
+
+  public static int findLastSpoolEpoch(List<ListableSource> stores, int journalId) {
     return StoredSpool.listSpools(stores, journalId).stream()
         .mapToInt(StoredSpool::epoch)
         .max()
@@ -118,7 +127,7 @@ public final class ArchivedHistory {
   /** Opens each store's copies of the entries up to {@link #getSignedEnd}. */
   public List<EntrySource> openSignedSources(int journalId) {
     return Stream.concat(
-            stores.stream().flatMap(store -> openRanges(store, journalId).stream()),
+            stores.stream().flatMap(store -> openRanges(store, journalId, 0).stream()),
             StoredSpool.listSpools(stores, journalId).stream().map(this::openSpool))
         .map(source -> source.limitToRange(1, getSignedEnd(journalId).index()))
         .toList();
@@ -127,17 +136,24 @@ public final class ArchivedHistory {
   /**
    * Opens each store's copies of the entries after {@link #getSignedEnd}, those of the latest epoch
    * first. A settler keeps an earlier epoch's unsigned ranges until it replays their seals again,
-   * so in each epoch the spools precede the ranges.
+   * so in each epoch the spools precede the ranges. Only copies of the latest epoch, which is at least
+   * {@code replicaEpoch}, prove how far the journal reaches.
    */
-  public List<EntrySource> openUnsignedSources(int journalId) {
+  public List<EntrySource> openUnsignedSources(int journalId, int replicaEpoch) {
+    int latestEpoch = Math.max(replicaEpoch, Math.max(findLastSpoolEpoch(journalId), findLastSpoolEpoch(JournalIds.DISPATCH)));
     var sourcesByEpoch = new TreeMap<Integer, List<EntrySource>>(Comparator.reverseOrder());
     for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
-      sourcesByEpoch.computeIfAbsent(spool.epoch(), _ -> new ArrayList<>()).add(openSpool(spool));
-    }
-    for (FileSource store : stores) {
+      EntrySource source = openSpool(spool);
       sourcesByEpoch
-          .computeIfAbsent(readStoreEpoch(store), _ -> new ArrayList<>())
-          .addAll(openRanges(store, journalId));
+          .computeIfAbsent(spool.epoch(), _ -> new ArrayList<>())
+          .add(spool.epoch() >= latestEpoch ? source : source.withLastStoredIndex(0));
+    }
+    for (ListableSource store : stores) {
+      int epoch = readStoreEpoch(store);
+      long lastIndex = epoch >= latestEpoch ? findLastUnsignedIndex(store, journalId) : 0;
+      sourcesByEpoch
+          .computeIfAbsent(epoch, _ -> new ArrayList<>())
+          .addAll(openRanges(store, journalId, lastIndex));
     }
     return sourcesByEpoch.values().stream()
         .flatMap(List::stream)
@@ -146,18 +162,56 @@ public final class ArchivedHistory {
   }
 
   /** A store without a spool, such as an archive, holds only signed seals and so ranks first. */
-  private static int readStoreEpoch(FileSource store) {
+  private static int readStoreEpoch(ListableSource store) {
     return StoredSpool.listSpools(List.of(store), JournalIds.DISPATCH).stream()
         .mapToInt(StoredSpool::epoch)
         .max()
         .orElse(Integer.MAX_VALUE);
   }
 
-  private List<EntrySource> openRanges(FileSource store, int journalId) {
+  /**
+   * Returns the last index in the unsigned ranges of {@code store}, or 0. Those of an earlier epoch
+   * follow the current ones without continuing them.
+   */
+  private long findLastUnsignedIndex(ListableSource store, int journalId) {
+    long lastIndex = 0;
+    for (long number = getSignedSealNumber() + 1; number <= lastStoredSealNumber; number++) {
+      StoredRange dispatchRange = openRange(store, number, JournalIds.DISPATCH);
+      if (StoredSeal.readSeal(store, number - 1)
+          .map(previous -> previous.getCut(JournalIds.DISPATCH))
+          .filter(cut -> !dispatchRange.mayFollowCut(cut))
+          .isPresent()) {
+        break;
+      }
+      lastIndex = Math.max(lastIndex, openCheckedRange(store, number, journalId).getLastProvenIndex());
+    }
+    return lastIndex;
+  }
+
+  private long getSignedSealNumber() {
+    return lastSignedSeal.map(seal -> seal.seal().number()).orElse(0L);
+  }
+
+  private StoredRange openCheckedRange(ListableSource store, long sealNumber, int journalId) {
+    StoredRange range = openRange(store, sealNumber, journalId);
+    return range.getLastIndex() == 0
+        ? range
+        : findSeal(sealNumber).map(seal -> range.checkCut(seal.getCut(journalId))).orElse(range);
+  }
+
+  private static StoredRange openRange(ListableSource store, long sealNumber, int journalId) {
+    return StoredRange.openRange(
+        store,
+        SealFiles.getHeadersPath(sealNumber, journalId),
+        period -> SealFiles.getPayloadsPath(sealNumber, journalId, period));
+  }
+
+  private List<EntrySource> openRanges(ListableSource store, int journalId, long lastStoredIndex) {
     var ranges = new SealedRanges(store, journalId);
     fileClosers.add(() -> ranges.range.closeFiles());
     var sources =
-        new ArrayList<>(List.of(new EntrySource(store.toString(), true, ranges::readEntry)));
+        new ArrayList<>(
+            List.of(new EntrySource(store.toString(), true, ranges::readEntry, lastStoredIndex)));
     if (journalId == JournalIds.DISPATCH) {
       Stream.concat(
               lastSignedSeal
@@ -166,7 +220,13 @@ public final class ArchivedHistory {
                           StoredSeal.readSeal(store, signed.seal().number())
                               .filter(copy -> copy.getHeader().equals(signed.getHeader())))
                   .stream(),
-              StoredSeal.readSeal(store, lastStoredSealNumber).stream())
+              LongStream.iterate(
+                      lastStoredSealNumber,
+                      number -> number > 0 && number >= lastManifestNumber,
+                      number -> number - 1)
+                  .mapToObj(number -> StoredSeal.readSeal(store, number))
+                  .flatMap(Optional::stream)
+                  .limit(1))
           .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
     }
     return sources;
@@ -175,7 +235,7 @@ public final class ArchivedHistory {
   private EntrySource openSpool(StoredSpool spool) {
     StoredRange range = spool.openRange();
     fileClosers.add(range::closeFiles);
-    return new EntrySource(spool.store().toString(), true, range::readEntry);
+    return new EntrySource(spool.store().toString(), true, range::readEntry, range.getLastProvenIndex());
   }
 
   /** Closes the files that the sources have read only in part. */
@@ -241,6 +301,11 @@ public final class ArchivedHistory {
     return low;
   }
 
+  boolean hasSeal(StoredSeal seal) {
+    return streamSealCopies(seal.seal().number())
+        .anyMatch(copy -> copy.getHeader().equals(seal.getHeader()));
+  }
+
   private Optional<StoredSeal> findSeal(long sealNumber) {
     return streamSealCopies(sealNumber).findFirst();
   }
@@ -258,7 +323,7 @@ public final class ArchivedHistory {
   public List<Long> listMissingSeals(long firstSealNumber, List<? extends RetainedEntries> journals)
       throws IOException {
     var missingSeals = new ArrayList<Long>();
-    long lastSealNumber = lastSignedSeal.map(seal -> seal.seal().number()).orElse(0L);
+    long lastSealNumber = getSignedSealNumber();
     long previousNumber = firstSealNumber - 1;
     List<Long> previousCuts =
         previousNumber > 0
@@ -304,7 +369,7 @@ public final class ArchivedHistory {
   }
 
   private boolean hasFile(String path) throws IOException {
-    for (FileSource store : stores) {
+    for (ListableSource store : stores) {
       if (store.hasFile(path)) {
         return true;
       }
@@ -342,7 +407,7 @@ public final class ArchivedHistory {
   private Optional<SealManifest> findManifest(long sealNumber, Consumer<IOException> damageListener)
       throws IOException {
     IOException firstError = null;
-    for (FileSource store : stores) {
+    for (ListableSource store : stores) {
       try {
         Optional<SealManifest> manifest =
             ManifestFiles.readSignedManifest(store, sealNumber, trustFile);
@@ -375,12 +440,12 @@ public final class ArchivedHistory {
 
   /** One store's ranges of one journal, opened one at a time. */
   private final class SealedRanges {
-    private final FileSource store;
+    private final ListableSource store;
     private final int journalId;
     private long sealNumber = -1;
     private StoredRange range = StoredRange.EMPTY;
 
-    SealedRanges(FileSource store, int journalId) {
+    SealedRanges(ListableSource store, int journalId) {
       this.store = store;
       this.journalId = journalId;
     }
@@ -392,14 +457,7 @@ public final class ArchivedHistory {
       while (range.getLastIndex() < index && sealNumber < lastStoredSealNumber) {
         long number = ++sealNumber;
         range.closeFiles();
-        range =
-            StoredRange.openRange(
-                store,
-                SealFiles.getHeadersPath(number, journalId),
-                period -> SealFiles.getPayloadsPath(number, journalId, period));
-        if (range.getLastIndex() > 0) {
-          findSeal(number).ifPresent(seal -> range = range.checkCut(seal.getCut(journalId)));
-        }
+        range = openCheckedRange(store, number, journalId);
       }
       return range.readEntry(index);
     }

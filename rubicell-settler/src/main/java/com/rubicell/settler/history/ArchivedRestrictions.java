@@ -4,7 +4,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.protocol.FormatException;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
-import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,18 +19,12 @@ import java.util.TreeMap;
  * @param lostIndexByPath the entry index of each other one, or {@link Long#MAX_VALUE} if unknown
  */
 public record ArchivedRestrictions(List<Entry> entries, Map<String, Long> lostIndexByPath) {
-  /** How many seals are searched for objects that no index lists; a working archive lags by one. */
-  private static final int SEARCHED_SEAL_COUNT = 64;
-
-  /** That search leaves a seal after this many consecutive absent objects. */
-  private static final int MAX_ABSENT_COUNT = 3;
-
   public static ArchivedRestrictions readRestrictions(
-      List<FileSource> archives, List<NodeId> settlers, int epoch, long sealNumber)
+      List<ListableSource> archives, List<NodeId> settlers, int epoch, long sealNumber)
       throws IOException {
     var indexByPath = new TreeMap<String, Long>();
-    for (FileSource archive : archives) {
-      searchPaths(archive, epoch, sealNumber)
+    for (ListableSource archive : archives) {
+      RestrictionIndex.listEntryPaths(archive, epoch, sealNumber)
           .forEach(path -> indexByPath.putIfAbsent(path, Long.MAX_VALUE));
       for (NodeId settler : settlers) {
         for (RestrictionIndex.Item item :
@@ -44,7 +38,7 @@ public record ArchivedRestrictions(List<Entry> entries, Map<String, Long> lostIn
       }
     }
     var entryByIndex = new TreeMap<Long, Entry>();
-    for (FileSource archive : archives) {
+    for (ListableSource archive : archives) {
       for (String path : List.copyOf(indexByPath.keySet())) {
         Optional<Entry> entry = archive.readFile(path).flatMap(ArchivedRestrictions::decodeEntry);
         if (entry.isPresent()) {
@@ -54,22 +48,6 @@ public record ArchivedRestrictions(List<Entry> entries, Map<String, Long> lostIn
       }
     }
     return new ArchivedRestrictions(List.copyOf(entryByIndex.values()), indexByPath);
-  }
-
-  private static List<String> searchPaths(FileSource archive, int epoch, long firstSealNumber)
-      throws IOException {
-    var paths = new ArrayList<String>();
-    for (long number = firstSealNumber; number < firstSealNumber + SEARCHED_SEAL_COUNT; number++) {
-      int lastPosition = 0;
-      for (int position = 1; position <= lastPosition + MAX_ABSENT_COUNT; position++) {
-        String path = RestrictionIndex.formatEntryPath(epoch, number, position);
-        if (archive.hasFile(path)) {
-          paths.add(path);
-          lastPosition = position;
-        }
-      }
-    }
-    return paths;
   }
 
   private static Optional<Entry> decodeEntry(byte[] content) {

@@ -17,6 +17,7 @@ public final class JournalMerger {
   private final Set<String> usedSourceNames = new LinkedHashSet<>();
   private final Set<EntrySource> forkedSources = new HashSet<>();
   private long lastIndex;
+  private long lastTerm;
   private Digest lastHash = Digest.ZERO;
   private long commitIndex;
 
@@ -28,7 +29,7 @@ public final class JournalMerger {
 
   /**
    * Returns the first intact copy of entry {@code index} that links to its predecessor. If the
-   * predecessor is unknown, only a committed copy qualifies, from a source that has not shown
+   * predecessor is unknown, only a committed copy or one up to {@link EntrySource#lastStoredIndex} qualifies, from a source that has not shown
    * another chain. Indexes must ascend from call to call.
    */
   public Optional<Entry> readEntry(long index) {
@@ -42,6 +43,7 @@ public final class JournalMerger {
               .filter(Entry::isPayloadIntact);
       if (entry.isPresent()) {
         lastIndex = index;
+        lastTerm = entry.get().header().term();
         lastHash = entry.get().header().computeHash();
         commitIndex = source.isCommitted() ? index : commitIndex;
         usedSourceNames.add(source.name());
@@ -53,13 +55,21 @@ public final class JournalMerger {
 
   private boolean continuesChain(EntrySource source, Entry entry, @Nullable Digest previousHash) {
     if (previousHash == null) {
-      return source.isCommitted() && !forkedSources.contains(source);
+      boolean mayBeAcknowledged =
+          entry.header().index() <= source.lastStoredIndex() && entry.header().term() >= lastTerm;
+      return (source.isCommitted() || mayBeAcknowledged) && !forkedSources.contains(source);
     }
     boolean isLinked = entry.header().previousHash().equals(previousHash);
     if (!isLinked) {
       forkedSources.add(source);
     }
     return isLinked;
+  }
+
+  /** Returns whether a source that has not shown another chain reaches {@code index}. */
+  public boolean hasStoredIndex(long index) {
+    return sources.stream()
+        .anyMatch(source -> index <= source.lastStoredIndex() && !forkedSources.contains(source));
   }
 
   /** Returns the highest index that was read from a committed source, or 0. */

@@ -1,5 +1,7 @@
 package com.rubicell.settler.history;
 
+import com.rubicell.settler.archive.ListableSource;
+import java.util.regex.Pattern;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -10,7 +12,7 @@ import java.util.List;
 
 /**
  * One settler's list of the restrictions that it has archived after the last archived seal. It
- * shows a restore which objects to read, and which are lost.
+ * shows a restore which objects are lost.
  */
 record RestrictionIndex(List<Item> items) {
   /** The restriction in dispatch entry {@code entryIndex}, at {@code position} after its seal. */
@@ -25,6 +27,17 @@ record RestrictionIndex(List<Item> items) {
 
   static String formatEntryPath(int epoch, long sealNumber, int position) {
     return "restrictions/" + epoch + "-" + sealNumber + "-" + position + ".entry";
+  }
+
+  /** Returns the stored objects that follow the seal {@code firstSealNumber}. */
+  static List<String> listEntryPaths(ListableSource archive, int epoch, long firstSealNumber)
+      throws IOException {
+    Pattern pattern = Pattern.compile(epoch + "-([0-9]{1,18})-[0-9]+\\.entry");
+    return archive.listNames("restrictions/", epoch + "-").stream()
+        .map(pattern::matcher)
+        .filter(matcher -> matcher.matches() && Long.parseLong(matcher.group(1)) >= firstSealNumber)
+        .map(matcher -> "restrictions/" + matcher.group())
+        .toList();
   }
 
   /** Returns an empty index if the object is absent or damaged. */

@@ -1,6 +1,7 @@
 package com.rubicell.settler.history;
 
-import com.rubicell.settler.archive.FileSource;
+import java.util.List;
+import com.rubicell.settler.archive.ListableSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Resumes a read that fails, at the same offset. A persistent failure is an {@link IOException}
  * that names the file, and is never an {@link java.io.EOFException}.
  */
-public record RetryingFileSource(FileSource source) implements FileSource {
+public record RetryingFileSource(ListableSource source) implements ListableSource {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   @FunctionalInterface
@@ -20,7 +21,7 @@ public record RetryingFileSource(FileSource source) implements FileSource {
   }
 
   /** Returns {@code source} itself if it already resumes. */
-  public static FileSource wrapSource(FileSource source) {
+  public static ListableSource wrapSource(ListableSource source) {
     return source instanceof RetryingFileSource ? source : new RetryingFileSource(source);
   }
 
@@ -28,6 +29,11 @@ public record RetryingFileSource(FileSource source) implements FileSource {
   public Optional<InputStream> openFile(String path) throws IOException {
     return retryOperation(path, () -> source.openFile(path))
         .map(input -> new ResumingStream(path, input));
+  }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+    return retryOperation(directory, () -> source.listNames(directory, afterName));
   }
 
   private <T> T retryOperation(String path, Operation<T> operation) throws IOException {

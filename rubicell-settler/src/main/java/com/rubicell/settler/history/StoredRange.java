@@ -1,5 +1,6 @@
 package com.rubicell.settler.history;
 
+import java.io.OutputStream;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cut;
@@ -22,11 +23,11 @@ import java.util.function.LongFunction;
 
 /**
  * Consecutive entries that are stored as one file of headers and a file of payloads for each
- * period. A damaged payload costs only its own entry. A read error is an {@link
+ * period. A damaged header or payload usually costs only its own entry. A read error is an {@link
  * UncheckedIOException}.
  */
 final class StoredRange {
-  static final StoredRange EMPTY = new StoredRange(_ -> Optional.empty(), List.of(), _ -> "");
+  static final StoredRange EMPTY = new StoredRange(_ -> Optional.empty(), StoredHeaders.EMPTY, _ -> "");
 
   /** A backlog can interleave more periods than a process may have open files. */
   private static final int MAX_OPEN_FILE_COUNT = 64;
@@ -34,55 +35,53 @@ final class StoredRange {
   private record OpenFile(InputStream input, long offset) {}
 
   private final FileSource store;
-  private final List<EntryHeader> headers;
+  private final StoredHeaders headers;
   private final LongFunction<String> payloadsPathOfPeriod;
   private final long[] payloadOffsets;
   private final Map<Long, Long> fileBytesByPeriod = new HashMap<>();
   private final LinkedHashMap<Long, OpenFile> openFileByPeriod = new LinkedHashMap<>();
   private final Set<Long> absentPeriods = new HashSet<>();
 
+  /** The file's size minus {@link #fileBytesByPeriod}, which a damaged header makes wrong. */
+  private final Map<Long, Long> surplusBytesByPeriod = new HashMap<>();
+
+  /** The periods whose last intact payload was found from the end of their file. */
+  private final Set<Long> shiftedPeriods = new HashSet<>();
+
   private StoredRange(
-      FileSource store, List<EntryHeader> headers, LongFunction<String> payloadsPathOfPeriod) {
+      FileSource store, StoredHeaders headers, LongFunction<String> payloadsPathOfPeriod) {
     this.store = store;
     this.headers = headers;
     this.payloadsPathOfPeriod = payloadsPathOfPeriod;
-    payloadOffsets = new long[headers.size()];
-    for (int i = 0; i < headers.size(); i++) {
-      EntryHeader header = headers.get(i);
+    payloadOffsets = new long[headers.listHeaders().size()];
+    for (int i = 0; i < payloadOffsets.length; i++) {
+      EntryHeader header = headers.listHeaders().get(i);
       payloadOffsets[i] = fileBytesByPeriod.getOrDefault(header.period(), 0L);
       fileBytesByPeriod.put(header.period(), payloadOffsets[i] + header.payloadLength());
     }
   }
 
-  /** Reads the headers up to the first that is torn or breaks the hash chain. */
   static StoredRange openRange(
       FileSource store, String headersPath, LongFunction<String> payloadsPathOfPeriod) {
-    var headers = new ArrayList<EntryHeader>();
     try (InputStream input =
         new BufferedInputStream(
             store.openFile(headersPath).orElseGet(InputStream::nullInputStream))) {
-      for (byte[] bytes = input.readNBytes(EntryHeader.BYTES);
-          bytes.length > 0;
-          bytes = input.readNBytes(EntryHeader.BYTES)) {
-        EntryHeader header = EntryHeader.decode(bytes, 0);
-        if (!headers.isEmpty() && !header.previousHash().equals(headers.getLast().computeHash())) {
-          // Either of the two headers may be the damaged one.
-          headers.removeLast();
-          break;
-        }
-        headers.add(header);
-      }
-    } catch (FormatException _) {
-      // The entries from here on are absent from this copy.
+      return new StoredRange(store, StoredHeaders.readHeaders(input), payloadsPathOfPeriod);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new StoredRange(store, headers, payloadsPathOfPeriod);
   }
 
-  /** Returns this range, or an empty one if it has another entry than {@code cut} at that index. */
+  /** Returns false if the entry after {@code cut} is intact here, and has another predecessor. */
+  boolean mayFollowCut(Cut cut) {
+    return findHeader(cut.index() + 1)
+        .map(header -> header.previousHash().equals(cut.hash()))
+        .orElse(headers.computePosition(cut.index() + 1) == 0 || getLastProvenIndex() == 0);
+  }
+
+  /** Returns this range, or an empty one if it has another entry at or after {@code cut}. */
   StoredRange checkCut(Cut cut) {
-    return findHeader(cut.index())
+    return getLastIndex() > cut.index() || findHeader(cut.index())
             .filter(header -> !header.computeHash().equals(cut.hash()))
             .isPresent()
         ? EMPTY
@@ -90,31 +89,72 @@ final class StoredRange {
   }
 
   long getLastIndex() {
-    return headers.isEmpty() ? 0 : headers.getFirst().index() + headers.size() - 1;
+    return headers.getLastIndex();
+  }
+
+  /** See {@link StoredHeaders#getLastProvenIndex}. */
+  long getLastProvenIndex() {
+    return headers.getLastProvenIndex();
   }
 
   Optional<Entry> readEntry(long index) {
-    return findHeader(index)
-        .flatMap(header -> readPayload(header).map(payload -> new Entry(header, payload)));
+    return findHeader(index).map(header -> new Entry(header, findPayload(header)));
   }
 
   Optional<EntryHeader> findHeader(long index) {
-    return headers.isEmpty() || index < headers.getFirst().index() || index > getLastIndex()
-        ? Optional.empty()
-        : Optional.of(headers.get(computePosition(index)))
-            .filter(header -> header.index() == index);
+    return headers.findHeader(index);
   }
 
-  private int computePosition(long index) {
-    return (int) (index - headers.getFirst().index());
+  /**
+   * Returns other bytes if the payload is absent or damaged. After a damaged header, its offset may
+   * follow only from the end of its file.
+   */
+  private byte[] findPayload(EntryHeader header) {
+    long period = header.period();
+    long offset = payloadOffsets[headers.computePosition(header.index())];
+    boolean isShifted = shiftedPeriods.contains(period);
+    byte[] payload =
+        readPayload(header, offset + (isShifted ? getSurplusBytes(period) : 0)).orElse(new byte[0]);
+    if (isShifted
+        || !headers.hasDamageBefore(header.index())
+        || new Entry(header, payload).isPayloadIntact()
+        || getSurplusBytes(period) == 0) {
+      return payload;
+    }
+    Optional<byte[]> shifted =
+        readPayload(header, offset + getSurplusBytes(period))
+            .filter(bytes -> new Entry(header, bytes).isPayloadIntact());
+    shifted.ifPresent(_ -> shiftedPeriods.add(period));
+    return shifted.orElse(payload);
   }
 
-  private Optional<byte[]> readPayload(EntryHeader header) {
+  private long getSurplusBytes(long period) {
+    return surplusBytesByPeriod.computeIfAbsent(
+        period,
+        _ -> {
+          try (InputStream input =
+              store
+                  .openFile(payloadsPathOfPeriod.apply(period))
+                  .orElseGet(InputStream::nullInputStream)) {
+            return input.transferTo(OutputStream.nullOutputStream())
+                - fileBytesByPeriod.getOrDefault(period, 0L);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private Optional<byte[]> readPayload(EntryHeader header, long offset) {
     if (header.payloadLength() == 0) {
       return Optional.of(new byte[0]);
     }
+    if (offset < 0) {
+      return Optional.empty();
+    }
     long period = header.period();
-    long offset = payloadOffsets[computePosition(header.index())];
+    if (openFileByPeriod.containsKey(period) && openFileByPeriod.get(period).offset() > offset) {
+      closeFile(period);
+    }
     try {
       if (!openFileByPeriod.containsKey(period) && !absentPeriods.contains(period)) {
         store

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 record StoredSpool(FileSource store, int journalId, UnaryOperator<String> pathMapper, int epoch) {
   /** Returns the spools of the latest epoch first, and in each epoch the retained ones last. */
-  static List<StoredSpool> listSpools(List<FileSource> stores, int journalId) {
+  static List<StoredSpool> listSpools(List<? extends FileSource> stores, int journalId) {
     return Stream.<UnaryOperator<String>>of(UnaryOperator.identity(), SpoolPaths::getRetainedPath)
         .flatMap(
             pathMapper ->

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * opt-out, dispatches no excluded battery, and admits no revoked certificate.
  *
  * <p>Each copy is named by its epoch, the preceding seal and its position after that seal. So all
- * settlers write the same objects, and a restore finds them without listing a bucket.
+ * settlers write the same objects.
  */
 public final class UnsealedRestrictions {
   /** Bounds the requests with which one {@link #uploadRestrictions} reads earlier uploads back. */

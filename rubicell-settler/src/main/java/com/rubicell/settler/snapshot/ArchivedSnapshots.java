@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 
 /** The snapshots that {@code archives} hold up to the seal {@code lastSealNumber}. */
 public record ArchivedSnapshots(
-    List<FileSource> archives, TrustFile trustFile, long lastSealNumber) {
+    List<? extends FileSource> archives, TrustFile trustFile, long lastSealNumber) {
   /**
    * Returns the newest intact snapshot of a journal that passes {@code filter}, and whose index is
    * from {@code minIndex} to {@code maxIndex}.

@@ -108,6 +108,11 @@ class ArchiverTest {
             return archive.createFile(path, content);
           }
 
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+return archive.listNames(directory, afterName);
+  }
+
           @Override
           public void uploadFile(String path, Path source) throws IOException {
             archive.writeFile(path, InputStream.nullInputStream(), Optional.empty());
@@ -185,6 +190,11 @@ class ArchiverTest {
               public Optional<InputStream> openFile(String path) throws IOException {
                 return archive.openFile(path);
               }
+
+  @Override
+  public List<String> listNames(String directory, String afterName) throws IOException {
+return archive.listNames(directory, afterName);
+  }
 
               @Override
               public void uploadFile(String path, Path source) throws IOException {

@@ -1,5 +1,7 @@
 package com.rubicell.settler.archive;
 
+import java.util.Set;
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -42,6 +44,9 @@ class S3ArchiveTest {
       Archive archive = server.createArchive();
       assertTrue(archive.createFile("object", new byte[] {1}));
       assertFalse(archive.createFile("object", new byte[] {2}));
+      assertEquals(Set.of("1", "2", "3"), Set.copyOf(archive.listNames("seals/", "")));
+      assertEquals(List.of("0000000003.json"), archive.listNames("manifests/", "0000000002.json"));
+      assertEquals(List.of(), archive.listNames("absent/", ""));
       try (InputStream input = archive.openFile("object").orElseThrow()) {
         assertEquals(1, input.read());
       }

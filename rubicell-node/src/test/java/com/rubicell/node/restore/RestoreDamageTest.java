@@ -1,0 +1,101 @@
+package com.rubicell.node.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.consensus.storage.SegmentFormat;
+import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.AvailabilityEntry;
+import com.rubicell.model.dispatch.RevisionRequest;
+import com.rubicell.node.restore.RestoreReport.Gap;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.verifier.store.RangeSpool;
+import com.rubicell.verifier.store.SpoolPaths;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One flipped bit in the only copy of the dispatch journal costs at most its own entry. */
+class RestoreDamageTest extends RestoreFixture {
+  private static final int DAMAGED_INDEX = 4;
+  private static final List<Gap> GAPS = List.of(new Gap(DAMAGED_INDEX, DAMAGED_INDEX));
+
+  @BeforeEach
+  void appendEntries() {
+    appendEntry(dispatchLog, 1, new AvailabilityEntry(List.of()));
+    IntStream.range(0, 5)
+        .forEach(index -> appendEntry(dispatchLog, 1, new RevisionRequest("caller-" + index)));
+  }
+
+  @Test
+  void keepsTheEntriesAfterADamagedPayloadInASpool() throws IOException {
+    flipBit(
+        writeSpool().resolve(SpoolPaths.getPayloadsPath(0, EntryHeader.NO_PERIOD)),
+        dispatchLog.stream().limit(DAMAGED_INDEX - 1).mapToInt(entry -> entry.payload().length).sum());
+
+    assertRefused("from entry 4 of journal 0 to entry 4");
+    assertEquals(GAPS, checkDispatchJournal().gaps());
+    assertLaterEntriesAreRestored();
+  }
+
+  @Test
+  void keepsTheEntriesAfterAnyDamagedByteOfAHeaderInASpool() throws IOException {
+    Path headersFile = writeSpool().resolve(SpoolPaths.getHeadersPath(0));
+    int previousHashOffset = EntryHeader.BYTES - 32;
+    for (int offset = 0; offset < EntryHeader.BYTES; offset += 4) {
+      flipBit(headersFile, (DAMAGED_INDEX - 1) * EntryHeader.BYTES + offset);
+
+      RestoreReport.Journal journal = checkDispatchJournal();
+
+      // The version and previousHash follow from the other headers.
+      assertEquals(offset > 0 && offset < previousHashOffset ? GAPS : List.of(), journal.gaps(), "at " + offset);
+      assertEquals(dispatchLog.size(), journal.lastIndex(), "at " + offset);
+      flipBit(headersFile, (DAMAGED_INDEX - 1) * EntryHeader.BYTES + offset);
+    }
+  }
+
+  @Test
+  void keepsTheEntriesAfterADamagedOneThatAReplicaHadNotRecordedAsCommitted() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    damagePayload("dispatch-0", dispatchLog, DAMAGED_INDEX);
+
+    assertRefused("from entry 4 of journal 0 to entry 4");
+    assertEquals(GAPS, checkDispatchJournal().gaps());
+    assertLaterEntriesAreRestored();
+  }
+
+  private RestoreReport.Journal checkDispatchJournal() throws IOException {
+    return createRestorer(true).checkRestore().journals().get(JournalIds.DISPATCH);
+  }
+
+  private void assertLaterEntriesAreRestored() throws IOException {
+    createRestorer(true).restoreCluster();
+    assertEquals(
+        dispatchLog.stream().skip(DAMAGED_INDEX).map(entry -> entry.header().payloadHash()).toList(),
+        readLog("dispatch-4").subList(DAMAGED_INDEX, dispatchLog.size()).stream()
+            .map(entry -> entry.header().payloadHash())
+            .toList());
+  }
+
+  private Path writeSpool() throws IOException {
+    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
+    var spool = new RangeSpool(store, 0, List.of(), settings.epoch());
+    for (Entry entry : dispatchLog) {
+      spool.appendEntry(entry);
+    }
+    return store;
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 2;
+    Files.write(file, bytes);
+  }
+}

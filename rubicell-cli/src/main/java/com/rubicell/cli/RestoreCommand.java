@@ -66,6 +66,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    try (var _ = isDryRun ? null : clusterOption.acquireLock()) {
+      return runRestore();
+    }
+  }
+
+  private int runRestore() throws IOException {
     ClusterDirectory cluster = clusterOption.open();
     ClusterRestorer restorer = createRestorer(cluster);
     RestoreReport report = isDryRun ? restorer.checkRestore() : restorer.restoreCluster();

@@ -1,6 +1,5 @@
 package com.rubicell.cli;
 
-import java.util.OptionalInt;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.ArchiveSetup;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -189,7 +189,14 @@ public final class Settler {
     settler.startCorrections();
     settler.startStorage();
     var keyLoop = new RetryLoop("keys", RETRY_INTERVAL, settler::reloadKeys);
-    settler.startLoop("keys", keyLoop, () -> keyLoop.findFailure().or(settler::findMissingKey).or(settler.publisher::findSignatureFailure));
+    settler.startLoop(
+        "keys",
+        keyLoop,
+        () ->
+            keyLoop
+                .findFailure()
+                .or(settler::findMissingKey)
+                .or(settler.publisher::findSignatureFailure));
     settler.startLoop("report", settler::reportProgress);
   }
 

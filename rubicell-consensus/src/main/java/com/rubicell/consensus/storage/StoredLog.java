@@ -1,9 +1,9 @@
 package com.rubicell.consensus.storage;
 
-import java.util.NavigableMap;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.disk.Disk;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -36,7 +36,9 @@ public final class StoredLog {
       for (Map.Entry<Long, Long> frame :
           findFrames(segmentIndex, offset).tailMap(last.index(), false).entrySet()) {
         long index = frame.getKey();
-        if (new SegmentCursor(disk::read, segmentIndex, frame.getValue()).readEntry(index).isPresent()) {
+        if (new SegmentCursor(disk::read, segmentIndex, frame.getValue())
+            .readEntry(index)
+            .isPresent()) {
           if (index == last.index() + 1) {
             return last.index();
           }

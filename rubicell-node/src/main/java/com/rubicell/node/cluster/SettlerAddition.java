@@ -37,7 +37,8 @@ public final class SettlerAddition {
     }
     // With the auditors' trust file, a restore lists a settler that its cluster directory predates.
     NodeId addedSettler = directory.configuration().getSettings().getSettlers().getLast();
-    if (readTrustFile(directory).keys().stream().anyMatch(key -> key.signer().equals(addedSettler))) {
+    if (readTrustFile(directory).keys().stream()
+        .anyMatch(key -> key.signer().equals(addedSettler))) {
       return 0;
     }
     var applied = new ClusterDirectory(directory.root(), previous);

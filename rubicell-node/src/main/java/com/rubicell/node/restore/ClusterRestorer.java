@@ -142,9 +142,7 @@ public final class ClusterRestorer {
 
   private ClusterConfiguration createConfiguration(RestoreReport.Journal dispatch) {
     EpochLayout layout =
-        sources
-            .getLayout()
-            .addEpoch(settings.epoch(), history.getLastManifestNumber() + 1);
+        sources.getLayout().addEpoch(settings.epoch(), history.getLastManifestNumber() + 1);
     // A directory that missed a restore does not know whether that one lost entries.
     boolean isDirectoryCurrent = previousEpoch == oldCluster.configuration().getSettings().epoch();
     return cluster

@@ -88,7 +88,8 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
         lastHeader = Optional.of(entry.get().header());
         recordRestriction(entry.get());
         consumer.accept(entry.get());
-      } else if ((index > recordedCommitIndex && !merger.hasStoredIndex(index)) || (journalId == JournalIds.DISPATCH && index == 1)) {
+      } else if ((index > recordedCommitIndex && !merger.hasStoredIndex(index))
+          || (journalId == JournalIds.DISPATCH && index == 1)) {
         break;
       } else {
         addGap(index, index);

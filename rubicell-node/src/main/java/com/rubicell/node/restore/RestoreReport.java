@@ -21,7 +21,8 @@ import java.util.List;
  * @param missingRestrictions the archive objects of those that have no intact copy
  * @param missingSeals signed seals whose entries are in no archive and on no disk
  * @param discardedEntries the dispatch entries that depend on a lost one
- * @param ignoredDisks the reason for each replica, and each history of the archive, that was not used
+ * @param ignoredDisks the reason for each replica, and each history of the archive, that was not
+ *     used
  */
 public record RestoreReport(
     int epoch,

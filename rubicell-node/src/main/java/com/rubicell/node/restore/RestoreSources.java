@@ -1,9 +1,5 @@
 package com.rubicell.node.restore;
 
-import java.util.OptionalInt;
-import com.rubicell.settler.archive.EpochLayout;
-import java.util.stream.IntStream;
-import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.dispatch.fleet.Registry;
@@ -15,10 +11,11 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RevocationList;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
+import com.rubicell.settler.archive.EpochLayout;
 import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.archive.ManifestFiles;
-import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.ArchivedEpochs;
+import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.settler.history.RetryingFileSource;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.settler.signing.KeyRing;
@@ -29,7 +26,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +44,8 @@ final class RestoreSources {
   private final ArchivedEpochs epochs;
   private final EpochLayout layout;
 
-  RestoreSources(ClusterDirectory cluster, ListableSource archive, OptionalInt continuedEpoch) throws IOException {
+  RestoreSources(ClusterDirectory cluster, ListableSource archive, OptionalInt continuedEpoch)
+      throws IOException {
     this.cluster = cluster;
     trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
     var configuration =

@@ -152,7 +152,8 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
   }
 
   EntrySource openUncertainEntries() {
-    return new EntrySource(dataDirectory.toString(), false, log::readEntry, log.getLastIntactIndex())
+    return new EntrySource(
+            dataDirectory.toString(), false, log::readEntry, log.getLastIntactIndex())
         .limitToRange(log.getCommitBoundary().index() + 1, Long.MAX_VALUE);
   }
 }

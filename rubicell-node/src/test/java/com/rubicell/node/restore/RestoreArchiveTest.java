@@ -1,9 +1,5 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.model.dispatch.AvailabilityEntry;
-import com.rubicell.settler.archive.FileSource;
-import java.util.Locale;
-import java.util.stream.LongStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +10,7 @@ import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.VerificationKey;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.model.dispatch.ArchiveProgress;
+import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
@@ -21,6 +18,7 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.signing.KeyDirectory;
 import com.rubicell.verifier.trust.TrustInputs;
@@ -37,6 +35,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,7 +122,8 @@ class RestoreArchiveTest extends RestoreFixture {
 
     assertEquals(
         2,
-        new ClusterRestorer(cluster, settings.epoch() + 1, addListing(archive), List.of(receipt), true)
+        new ClusterRestorer(
+                cluster, settings.epoch() + 1, addListing(archive), List.of(receipt), true)
             .checkRestore()
             .lastSeal());
 
@@ -338,8 +338,8 @@ class RestoreArchiveTest extends RestoreFixture {
     Path archive = getArchive().rootDirectory();
     publishSeals(archive);
     for (int sealNumber = 2; sealNumber < 69; sealNumber++) {
-        Files.delete(archive.resolve(String.format(Locale.ROOT, "manifests/%010d.json", sealNumber)));
-        Directories.deleteRecursively(archive.resolve("seals/" + sealNumber));
+      Files.delete(archive.resolve(String.format(Locale.ROOT, "manifests/%010d.json", sealNumber)));
+      Directories.deleteRecursively(archive.resolve("seals/" + sealNumber));
     }
 
     assertRefused("move the manifests and files of seal 2");
@@ -396,10 +396,10 @@ class RestoreArchiveTest extends RestoreFixture {
           });
     }
 
-  @Override
-  public List<String> listNames(String directory, String afterName) throws IOException {
-return getArchive().listNames(directory, afterName);
-  }
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
+      return getArchive().listNames(directory, afterName);
+    }
 
     @Override
     public String toString() {

@@ -1,10 +1,7 @@
 package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.consensus.storage.SegmentFormat;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -38,7 +35,10 @@ class RestoreDamageTest extends RestoreFixture {
   void keepsTheEntriesAfterADamagedPayloadInASpool() throws IOException {
     flipBit(
         writeSpool().resolve(SpoolPaths.getPayloadsPath(0, EntryHeader.NO_PERIOD)),
-        dispatchLog.stream().limit(DAMAGED_INDEX - 1).mapToInt(entry -> entry.payload().length).sum());
+        dispatchLog.stream()
+            .limit(DAMAGED_INDEX - 1)
+            .mapToInt(entry -> entry.payload().length)
+            .sum());
 
     assertRefused("from entry 4 of journal 0 to entry 4");
     assertEquals(GAPS, checkDispatchJournal().gaps());
@@ -55,7 +55,10 @@ class RestoreDamageTest extends RestoreFixture {
       RestoreReport.Journal journal = checkDispatchJournal();
 
       // The version and previousHash follow from the other headers.
-      assertEquals(offset > 0 && offset < previousHashOffset ? GAPS : List.of(), journal.gaps(), "at " + offset);
+      assertEquals(
+          offset > 0 && offset < previousHashOffset ? GAPS : List.of(),
+          journal.gaps(),
+          "at " + offset);
       assertEquals(dispatchLog.size(), journal.lastIndex(), "at " + offset);
       flipBit(headersFile, (DAMAGED_INDEX - 1) * EntryHeader.BYTES + offset);
     }
@@ -78,7 +81,10 @@ class RestoreDamageTest extends RestoreFixture {
   private void assertLaterEntriesAreRestored() throws IOException {
     createRestorer(true).restoreCluster();
     assertEquals(
-        dispatchLog.stream().skip(DAMAGED_INDEX).map(entry -> entry.header().payloadHash()).toList(),
+        dispatchLog.stream()
+            .skip(DAMAGED_INDEX)
+            .map(entry -> entry.header().payloadHash())
+            .toList(),
         readLog("dispatch-4").subList(DAMAGED_INDEX, dispatchLog.size()).stream()
             .map(entry -> entry.header().payloadHash())
             .toList());

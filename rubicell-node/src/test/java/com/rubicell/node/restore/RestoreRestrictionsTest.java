@@ -1,7 +1,5 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.attestation.VerificationKey;
-import com.rubicell.model.dispatch.KeyAnnouncement;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -9,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
+import com.rubicell.attestation.VerificationKey;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.BatteryExclusion;
@@ -16,6 +15,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.ExclusionExpiry;
 import com.rubicell.model.dispatch.IdentityRevocation;
+import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
@@ -251,7 +251,8 @@ class RestoreRestrictionsTest extends RestoreFixture {
 
     assertRefused("lacks the newest key of settler-3");
 
-    TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile()).rotateKey(added, key, 5);
+    TrustFile trustFile =
+        TrustInputs.readTrustFile(cluster.getTrustFile()).rotateKey(added, key, 5);
     cluster.writeTrustFile(trustFile.raiseThreshold(6, 4));
     assertRefused("requires the signatures of 4 settlers");
     cluster.writeTrustFile(trustFile.raiseThreshold(6, 3));

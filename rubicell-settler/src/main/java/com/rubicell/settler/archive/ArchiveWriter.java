@@ -164,7 +164,7 @@ public final class ArchiveWriter {
   long findLastSealNumber(long knownSealNumber) throws IOException {
     String lastKnownPath = ManifestId.forSeal(knownSealNumber).formatPath();
     return ManifestFiles.findLastSealNumber(
- archive,
+        archive,
         path -> {
           try {
             return archive.openFile(path);

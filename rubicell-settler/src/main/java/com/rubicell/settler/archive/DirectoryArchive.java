@@ -1,7 +1,5 @@
 package com.rubicell.settler.archive;
 
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import com.rubicell.model.statement.RelativePaths;
 import com.rubicell.transport.PageCache;
 import com.rubicell.verifier.store.SyncingOutputStream;
@@ -9,6 +7,7 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Immutable files in a directory, which several processes may write at once.

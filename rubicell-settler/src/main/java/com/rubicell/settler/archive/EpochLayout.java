@@ -1,9 +1,9 @@
 package com.rubicell.settler.archive;
 
-import java.util.ArrayList;
 import com.rubicell.configuration.ClusterConfiguration;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -80,11 +80,12 @@ public record EpochLayout(List<Start> starts) {
       return archive.openFile(layout.mapPath(path));
     }
 
-  @Override
-  public List<String> listNames(String directory, String afterName) throws IOException {
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
       var names = new ArrayList<String>();
       for (String root :
-          Stream.concat(Stream.of(""), layout.starts.stream().map(Start::formatDirectory)).toList()) {
+          Stream.concat(Stream.of(""), layout.starts.stream().map(Start::formatDirectory))
+              .toList()) {
         for (String name : archive.listNames(root + directory, afterName)) {
           // The separator completes the path of a seal's subdirectory.
           String path = directory + name + "/";
@@ -94,7 +95,7 @@ public record EpochLayout(List<Start> starts) {
         }
       }
       return names;
-  }
+    }
 
     @Override
     public String toString() {

@@ -111,8 +111,8 @@ public final class ManifestFiles {
   }
 
   /**
-   * A binary search in {@code probedSource} skips the seals that are stored in order, so the listing
-   * is empty unless some are lost.
+   * A binary search in {@code probedSource} skips the seals that are stored in order, so the
+   * listing is empty unless some are lost.
    */
   static long findLastSealNumber(ListableSource source, FileSource probedSource)
       throws IOException {

@@ -1,21 +1,21 @@
 package com.rubicell.settler.archive;
 
-import io.minio.Result;
-import io.minio.ListObjectsArgs;
-import io.minio.messages.Item;
-import java.util.ArrayList;
-import java.util.List;
 import io.minio.GetObjectArgs;
+import io.minio.ListObjectsArgs;
 import io.minio.MinioClient;
 import io.minio.PutObjectArgs;
+import io.minio.Result;
 import io.minio.UploadObjectArgs;
 import io.minio.credentials.AwsConfigProvider;
 import io.minio.errors.ErrorResponseException;
 import io.minio.errors.MinioException;
+import io.minio.messages.Item;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.ProviderException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

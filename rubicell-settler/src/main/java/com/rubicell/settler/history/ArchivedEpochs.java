@@ -1,24 +1,23 @@
 package com.rubicell.settler.history;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.LinkedHashMap;
-import java.time.Instant;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.settler.archive.ArchiveMarker;
 import com.rubicell.settler.archive.EpochLayout;
 import com.rubicell.settler.archive.ListableSource;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /**
- * The histories in a cluster's archives. An epoch after that of the configuration is either one that
- * this copy of the configuration has missed, or an abandoned restore.
+ * The histories in a cluster's archives. An epoch after that of the configuration is either one
+ * that this copy of the configuration has missed, or an abandoned restore.
  *
  * @param histories in ascending order of their epochs, from that of the configuration
  */
@@ -77,8 +76,8 @@ public record ArchivedEpochs(List<History> histories) {
   }
 
   /**
-   * Returns the histories that have sealed the latest period, one of which was in use last. Of those
-   * with the same last seal, it returns only that of the latest epoch.
+   * Returns the histories that have sealed the latest period, one of which was in use last. Of
+   * those with the same last seal, it returns only that of the latest epoch.
    */
   public List<History> listLatestHistories() {
     long lastPeriod = histories.stream().mapToLong(History::getLastPeriod).max().orElseThrow();

@@ -136,11 +136,14 @@ public final class ArchivedHistory {
   /**
    * Opens each store's copies of the entries after {@link #getSignedEnd}, those of the latest epoch
    * first. A settler keeps an earlier epoch's unsigned ranges until it replays their seals again,
-   * so in each epoch the spools precede the ranges. Only copies of the latest epoch, which is at least
-   * {@code replicaEpoch}, prove how far the journal reaches.
+   * so in each epoch the spools precede the ranges. Only copies of the latest epoch, which is at
+   * least {@code replicaEpoch}, prove how far the journal reaches.
    */
   public List<EntrySource> openUnsignedSources(int journalId, int replicaEpoch) {
-    int latestEpoch = Math.max(replicaEpoch, Math.max(findLastSpoolEpoch(journalId), findLastSpoolEpoch(JournalIds.DISPATCH)));
+    int latestEpoch =
+        Math.max(
+            replicaEpoch,
+            Math.max(findLastSpoolEpoch(journalId), findLastSpoolEpoch(JournalIds.DISPATCH)));
     var sourcesByEpoch = new TreeMap<Integer, List<EntrySource>>(Comparator.reverseOrder());
     for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
       EntrySource source = openSpool(spool);
@@ -183,7 +186,8 @@ public final class ArchivedHistory {
           .isPresent()) {
         break;
       }
-      lastIndex = Math.max(lastIndex, openCheckedRange(store, number, journalId).getLastProvenIndex());
+      lastIndex =
+          Math.max(lastIndex, openCheckedRange(store, number, journalId).getLastProvenIndex());
     }
     return lastIndex;
   }
@@ -235,7 +239,8 @@ public final class ArchivedHistory {
   private EntrySource openSpool(StoredSpool spool) {
     StoredRange range = spool.openRange();
     fileClosers.add(range::closeFiles);
-    return new EntrySource(spool.store().toString(), true, range::readEntry, range.getLastProvenIndex());
+    return new EntrySource(
+        spool.store().toString(), true, range::readEntry, range.getLastProvenIndex());
   }
 
   /** Closes the files that the sources have read only in part. */

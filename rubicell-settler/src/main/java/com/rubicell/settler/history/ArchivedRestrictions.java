@@ -6,7 +6,6 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settler.archive.ListableSource;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -10,8 +10,8 @@ import java.util.function.LongFunction;
  * @param isCommitted whether its entries are known to be committed
  * @param reader returns the entry at an index, or empty if it is absent or damaged. Indexes must
  *     ascend from call to call.
- * @param lastStoredIndex unless this copy is of another chain, the journal reaches that index, so an
- *     entry up to it that cannot be read is lost. 0 proves nothing.
+ * @param lastStoredIndex unless this copy is of another chain, the journal reaches that index, so
+ *     an entry up to it that cannot be read is lost. 0 proves nothing.
  */
 public record EntrySource(
     String name, boolean isCommitted, LongFunction<Optional<Entry>> reader, long lastStoredIndex) {

@@ -29,8 +29,9 @@ public final class JournalMerger {
 
   /**
    * Returns the first intact copy of entry {@code index} that links to its predecessor. If the
-   * predecessor is unknown, only a committed copy or one up to {@link EntrySource#lastStoredIndex} qualifies, from a source that has not shown
-   * another chain. Indexes must ascend from call to call.
+   * predecessor is unknown, only a committed copy or one up to {@link EntrySource#lastStoredIndex}
+   * qualifies, from a source that has not shown another chain. Indexes must ascend from call to
+   * call.
    */
   public Optional<Entry> readEntry(long index) {
     Digest previousHash = index == lastIndex + 1 ? lastHash : knownHashByIndex.get(index - 1);

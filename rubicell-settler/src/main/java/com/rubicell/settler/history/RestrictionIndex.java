@@ -1,14 +1,14 @@
 package com.rubicell.settler.history;
 
-import com.rubicell.settler.archive.ListableSource;
-import java.util.regex.Pattern;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.FileSource;
+import com.rubicell.settler.archive.ListableSource;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One settler's list of the restrictions that it has archived after the last archived seal. It

@@ -8,8 +8,9 @@ import com.rubicell.protocol.RecordCodec;
 /** How a restore treats a dispatch entry that no archived seal holds yet. */
 public enum RestrictionKind {
   /**
-   * It limits batteries or certificates, ends such a limit, or shows that a trust file is outdated. {@link UnsealedRestrictions}
-   * archives it at once, and a restore journals it again if it is lost.
+   * It limits batteries or certificates, ends such a limit, or shows that a trust file is outdated.
+   * {@link UnsealedRestrictions} archives it at once, and a restore journals it again if it is
+   * lost.
    */
   ARCHIVED,
 
@@ -29,7 +30,7 @@ public enum RestrictionKind {
       case EXCLUSION_BY_ID,
           EXCLUSION_EXPIRY,
           KEY_ANNOUNCEMENT,
- REVOCATION,
+          REVOCATION,
           IDENTITY_REVOCATION,
           SIGNING_KEY_RETIREMENT,
           RESTRICTION_ADDITION,
@@ -57,7 +58,6 @@ public enum RestrictionKind {
           SEAL,
           STATEMENT_DIGEST,
           ARCHIVE_PROGRESS,
-          
           SHARD_ADDITION,
           REVISION_REQUEST,
           FLEET_IMPORT_END,

@@ -1,10 +1,10 @@
 package com.rubicell.settler.history;
 
-import java.util.List;
 import com.rubicell.settler.archive.ListableSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

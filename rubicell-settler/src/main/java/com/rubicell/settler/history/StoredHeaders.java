@@ -1,12 +1,11 @@
 package com.rubicell.settler.history;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.Digest;
-import com.rubicell.protocol.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -118,8 +117,11 @@ final class StoredHeaders {
 
   /** Returns empty if the header is absent or damaged. */
   Optional<EntryHeader> findHeader(long index) {
-    return index < firstIndex || index > getLastIndex() || !intactPositions.get(computePosition(index))
+    return index < firstIndex
+            || index > getLastIndex()
+            || !intactPositions.get(computePosition(index))
         ? Optional.empty()
-        : Optional.of(headers.get(computePosition(index))).filter(header -> header.index() == index);
+        : Optional.of(headers.get(computePosition(index)))
+            .filter(header -> header.index() == index);
   }
 }

@@ -1,17 +1,15 @@
 package com.rubicell.settler.history;
 
-import java.io.OutputStream;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Cut;
-import com.rubicell.protocol.FormatException;
 import com.rubicell.settler.archive.FileSource;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +25,8 @@ import java.util.function.LongFunction;
  * UncheckedIOException}.
  */
 final class StoredRange {
-  static final StoredRange EMPTY = new StoredRange(_ -> Optional.empty(), StoredHeaders.EMPTY, _ -> "");
+  static final StoredRange EMPTY =
+      new StoredRange(_ -> Optional.empty(), StoredHeaders.EMPTY, _ -> "");
 
   /** A backlog can interleave more periods than a process may have open files. */
   private static final int MAX_OPEN_FILE_COUNT = 64;
@@ -81,9 +80,10 @@ final class StoredRange {
 
   /** Returns this range, or an empty one if it has another entry at or after {@code cut}. */
   StoredRange checkCut(Cut cut) {
-    return getLastIndex() > cut.index() || findHeader(cut.index())
-            .filter(header -> !header.computeHash().equals(cut.hash()))
-            .isPresent()
+    return getLastIndex() > cut.index()
+            || findHeader(cut.index())
+                .filter(header -> !header.computeHash().equals(cut.hash()))
+                .isPresent()
         ? EMPTY
         : this;
   }

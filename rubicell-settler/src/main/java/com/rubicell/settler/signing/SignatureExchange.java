@@ -1,7 +1,6 @@
 package com.rubicell.settler.signing;
 
 import com.rubicell.attestation.TrustFile;
-import java.util.stream.Stream;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Collects a quorum of signatures for each result of this settler's replay, on the node thread.
@@ -147,7 +147,11 @@ public final class SignatureExchange {
           .findCompletedProposal(subject)
           .ifPresent(
               completed ->
-                  compareAndReply(peer, offer, mergeSignatures(completed, offer.proposal()), completed.signatures().size()));
+                  compareAndReply(
+                      peer,
+                      offer,
+                      mergeSignatures(completed, offer.proposal()),
+                      completed.signatures().size()));
     } else {
       if (pending.proposal().hasSameResult(offer.proposal())) {
         offer
@@ -185,7 +189,8 @@ public final class SignatureExchange {
         completed.subject(), completed.message(), completed.filesDigest(), signatures);
   }
 
-  private void compareAndReply(NodeId peer, SignatureOffer offer, Proposal localProposal, int completedSignatureCount) {
+  private void compareAndReply(
+      NodeId peer, SignatureOffer offer, Proposal localProposal, int completedSignatureCount) {
     if (!offer.isReply()) {
       environment.send(peer, new SignatureOffer(localProposal, true, completedSignatureCount));
     }

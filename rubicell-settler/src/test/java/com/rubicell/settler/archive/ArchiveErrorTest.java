@@ -269,13 +269,13 @@ class ArchiveErrorTest {
       return objects.openFile(path);
     }
 
-  @Override
-  public List<String> listNames(String directory, String afterName) throws IOException {
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
       if (isUnavailable) {
         throw new IOException("cannot list " + directory);
       }
       return objects.listNames(directory, afterName);
-  }
+    }
 
     @Override
     public void uploadFile(String path, Path source) throws IOException {

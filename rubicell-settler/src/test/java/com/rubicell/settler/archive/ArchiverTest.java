@@ -108,10 +108,10 @@ class ArchiverTest {
             return archive.createFile(path, content);
           }
 
-  @Override
-  public List<String> listNames(String directory, String afterName) throws IOException {
-return archive.listNames(directory, afterName);
-  }
+          @Override
+          public List<String> listNames(String directory, String afterName) throws IOException {
+            return archive.listNames(directory, afterName);
+          }
 
           @Override
           public void uploadFile(String path, Path source) throws IOException {
@@ -191,10 +191,10 @@ return archive.listNames(directory, afterName);
                 return archive.openFile(path);
               }
 
-  @Override
-  public List<String> listNames(String directory, String afterName) throws IOException {
-return archive.listNames(directory, afterName);
-  }
+              @Override
+              public List<String> listNames(String directory, String afterName) throws IOException {
+                return archive.listNames(directory, afterName);
+              }
 
               @Override
               public void uploadFile(String path, Path source) throws IOException {

@@ -126,7 +126,8 @@ class SignatureExchangeTest {
     runSimulation();
 
     assertEquals(
-        NODES.subList(0, 2), signatures.stream().map(signature -> signature.key().signer()).toList());
+        NODES.subList(0, 2),
+        signatures.stream().map(signature -> signature.key().signer()).toList());
   }
 
   @Test

@@ -64,7 +64,11 @@ final class SubmissionQueue {
             budget::getBatteryCount,
             this::processItems);
     ready = new ReadySubmissions(floods);
-    held = new HeldSubmissions(log, this::addReadyItem, this::processItems);
+    held =
+        new HeldSubmissions(
+            (task, delayNanos) -> log.schedule(delayNanos, task),
+            this::addReadyItem,
+            this::processItems);
     expediter =
         new StopExpediter(
             log,
@@ -109,9 +113,9 @@ final class SubmissionQueue {
     processItems();
   }
 
-  /** See {@link FloodControl#countInstructions}. */
+  /** Counts the instructions in floods, and the held ones, which time out. */
   int countFloodInstructions() {
-    return floods.countInstructions();
+    return floods.countInstructions() + held.countInstructions();
   }
 
   /** Returns whether the id has an outcome, or is ahead of whatever becomes ready from now on. */

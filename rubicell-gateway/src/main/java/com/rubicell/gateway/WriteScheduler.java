@@ -122,6 +122,12 @@ final class WriteScheduler implements BatterySink {
   }
 
   @Override
+  public int getConnectionNumber(int handle) {
+    Device device = devices.getDeviceByHandle(handle);
+    return device.isHub ? device.index : NO_WRITE_GROUP;
+  }
+
+  @Override
   public long getInputLagMillis() {
     return ByteStream.getInputLagMillis();
   }

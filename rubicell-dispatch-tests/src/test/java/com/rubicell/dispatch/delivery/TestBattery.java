@@ -16,6 +16,11 @@ import com.rubicell.model.battery.StatusExtension;
  */
 final class TestBattery {
   int delayMillis = 1;
+
+  /** A status takes this much longer than a confirmation, as in a hub's large report. */
+  int statusUploadMillis;
+
+  TestHub hub;
   int driftPpm;
   int stateOfChargeWattHours = 8000;
   int deliveredPercent = 100;
@@ -158,15 +163,20 @@ final class TestBattery {
     long uptimeMillis = getUptimeMillis();
     transmitTo(
         target,
+        statusUploadMillis,
         () ->
             target.delivery.recordStatus(
                 targetSession, bootId, uptimeMillis, stateOfChargeWattHours, extension));
   }
 
   private void transmitTo(TestGateway target, Runnable handler) {
+    transmitTo(target, 0, handler);
+  }
+
+  private void transmitTo(TestGateway target, int uploadMillis, Runnable handler) {
     if (isReachable) {
       cluster.scheduleTask(
-          delayMillis + target.inputLagMillis, () -> target.environment.execute(handler));
+          delayMillis + uploadMillis + target.inputLagMillis, () -> target.environment.execute(handler));
     }
   }
 

@@ -35,6 +35,9 @@ final class TestGateway implements BatterySink {
   int probeCount;
   final List<Integer> recipientIndexes = new ArrayList<>();
 
+  /** The index of each is its write group. */
+  final List<TestHub> hubs = new ArrayList<>();
+
   private long queueEndNanos;
   private final DeliveryCluster cluster;
   private int unflushedCount;
@@ -58,6 +61,10 @@ final class TestGateway implements BatterySink {
     copy.copyFrom(setpoint);
     recipientIndexes.add(session.getHandle());
     TestBattery battery = cluster.batteries.get(session.getHandle());
+    if (battery.hub != null) {
+      battery.hub.addSetpoint(() -> battery.transmitSetpoint(this, session, copy));
+      return true;
+    }
     long nowNanos = cluster.simulation.getElapsedNanos();
     queueEndNanos = Math.max(queueEndNanos, nowNanos) + bottleneckNanos;
     cluster.simulation.schedule(
@@ -68,13 +75,24 @@ final class TestGateway implements BatterySink {
   @Override
   public void sendRenewal(BatterySession session, LeaseRenewal renewal, boolean isUrgent) {
     probeCount += renewal.setpointIndex() == LeaseRenewal.PROBE_INDEX ? 1 : 0;
-    cluster.batteries.get(session.getHandle()).transmitRenewal(this, session, renewal);
+    TestBattery battery = cluster.batteries.get(session.getHandle());
+    if (battery.hub != null) {
+      battery.hub.addRenewal(() -> battery.transmitRenewal(this, session, renewal));
+    } else {
+      battery.transmitRenewal(this, session, renewal);
+    }
   }
 
   @Override
   public boolean sendContinuation(BatterySession session, Continuation continuation) {
     cluster.batteries.get(session.getHandle()).transmitContinuation(this, session, continuation);
     return ++unflushedCount < SLICE_SIZE;
+  }
+
+  @Override
+  public int getWriteGroup(int handle) {
+    TestHub hub = cluster.batteries.get(handle).hub;
+    return hub == null ? NO_WRITE_GROUP : hubs.indexOf(hub);
   }
 
   @Override
@@ -85,6 +103,7 @@ final class TestGateway implements BatterySink {
   @Override
   public void flush() {
     unflushedCount = 0;
+    hubs.forEach(TestHub::flushPacket);
   }
 
   @Override

@@ -18,7 +18,10 @@ final class Attempts {
   /** The time from sending to the deadline in the high half, and the next attempt in the low. */
   private static final int WINDOW_AND_NEXT = 3;
 
-  private static final int FIELD_COUNT = 4;
+  /** The number of setpoints in flight on the connection, when this one had been sent. */
+  private static final int POSITION = 4;
+
+  private static final int FIELD_COUNT = 5;
 
   private long[] fields = new long[16 * FIELD_COUNT];
   private int usedLength = FIELD_COUNT;
@@ -30,7 +33,8 @@ final class Attempts {
       long setpointIndex,
       long applyByUptimeMillis,
       long sentMillis,
-      long deadlineMillis) {
+      long deadlineMillis,
+      int position) {
     int attempt = firstFree;
     if (attempt != NONE) {
       firstFree = getNext(attempt);
@@ -45,6 +49,7 @@ final class Attempts {
     fields[attempt + APPLY_BY_UPTIME] = applyByUptimeMillis;
     fields[attempt + SENT_TIME] = sentMillis;
     fields[attempt + WINDOW_AND_NEXT] = (deadlineMillis - sentMillis) << Integer.SIZE | first;
+    fields[attempt + POSITION] = position;
     return attempt;
   }
 
@@ -87,6 +92,10 @@ final class Attempts {
 
   long getSentMillis(int attempt) {
     return fields[attempt + SENT_TIME];
+  }
+
+  int getPosition(int attempt) {
+    return (int) fields[attempt + POSITION];
   }
 
   long getDeadlineMillis(int attempt) {

@@ -53,6 +53,12 @@ public final class BatteryLink {
   /** How much longer the latest status took to be read than the quickest one. */
   private int statusDelayMillis;
 
+  /**
+   * How much further the uptime mapping is behind than the round trip covers, because a status
+   * takes longer to upload than a confirmation.
+   */
+  private int uploadAllowanceMillis;
+
   private long nextProbeMillis = -MAX_PROBE_DELAY_MILLIS;
   private int failureCount;
   private int slowSampleCount;
@@ -177,6 +183,15 @@ public final class BatteryLink {
 
   void recordAppliedSetpoint() {
     refusedMillis = 0;
+    uploadAllowanceMillis = Math.max(0, uploadAllowanceMillis - 1);
+  }
+
+  /**
+   * Records a setpoint that expired although its answer came {@code spareMillis} before its
+   * deadline. The mapping must stay, because a battery may also refuse for another reason.
+   */
+  void recordEarlyExpiry(long spareMillis, int windowMillis) {
+    uploadAllowanceMillis = (int) Math.min(2L * uploadAllowanceMillis + spareMillis, windowMillis);
   }
 
   /**
@@ -205,7 +220,7 @@ public final class BatteryLink {
     int maxMillis = computeMaxWindowMillis(windowMillis);
     return roundTrip.getSampleCount() == 0
         ? maxMillis
-        : Math.min(maxMillis, roundTrip.getWindowMillis());
+        : Math.min(maxMillis, roundTrip.getWindowMillis() + uploadAllowanceMillis);
   }
 
   /** Returns the part of a grant that a setpoint needs, or 0 if the link is unmeasured. */

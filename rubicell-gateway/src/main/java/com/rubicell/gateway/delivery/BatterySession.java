@@ -28,6 +28,9 @@ public final class BatterySession {
   final IdentityMonitor identity;
   final WriteGroup group;
 
+  /** All batteries with a connection of their own share one, which has no limit. */
+  final ConnectionWindow window;
+
   /** The index in {@link #group}. */
   final int position;
 
@@ -70,8 +73,9 @@ public final class BatterySession {
 
   long readingMillis = NO_TIME;
 
-  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region, WriteGroup group) {
+  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region, WriteGroup group, ConnectionWindow window) {
     this.group = group;
+    this.window = window;
     this.enrolment = enrolment;
     this.handle = handle;
     this.region = region;
@@ -79,7 +83,7 @@ public final class BatterySession {
     this.row = region.table.internOffset(offset);
     SessionTable.Evidence evidence = region.table.getEvidence(row);
     this.monitor = evidence.monitor();
-    this.state = new SetpointState(region, row);
+    this.state = new SetpointState(region, row, window);
     this.identity = evidence.identity();
     position = group.addMember(this);
   }
@@ -123,7 +127,7 @@ public final class BatterySession {
     region = newRegion;
     offset = changed.regionOffset();
     row = region.table.internOffset(offset);
-    state = new SetpointState(region, row);
+    state = new SetpointState(region, row, window);
     region.addSession(this);
     region.table.statusDeadlinesMillis[row] = statusDeadlineMillis;
   }

@@ -54,6 +54,14 @@ public interface BatterySink {
     return NO_WRITE_GROUP;
   }
 
+  /**
+   * Returns a number that the sessions of one shared connection have in common, or {@link
+   * #NO_WRITE_GROUP}. A connection may have several write groups. Numbers must be reused.
+   */
+  default int getConnectionNumber(int handle) {
+    return getWriteGroup(handle);
+  }
+
   /** Returns an upper bound of the time for which batteries' messages currently wait to be read. */
   default long getInputLagMillis() {
     return 0;

@@ -45,6 +45,9 @@ final class FanOutScheduler {
   /** The sessions of quiet regions, and those whose round trip does not fit in the grant. */
   private final ArrayDeque<BatterySession> sessionsAwaitingGrant = new ArrayDeque<>();
 
+  /** Includes each window that has waiting sessions. */
+  private final ArrayDeque<ConnectionWindow> listedWindows = new ArrayDeque<>();
+
   /** Includes each region whose queue has rows. */
   private final BitSet waitingRegionIndexes = new BitSet();
 
@@ -103,6 +106,19 @@ final class FanOutScheduler {
     }
   }
 
+  /** Serves the session once its connection has room for another setpoint. */
+  void queueUntilRoom(BatterySession session) {
+    ConnectionWindow window = session.window;
+    if (!session.isQueued) {
+      session.isQueued = true;
+      window.waitingSessions.addLast(session);
+    }
+    if (!window.isListed) {
+      window.isListed = true;
+      listedWindows.addLast(window);
+    }
+  }
+
   /** Ends the slice in progress once the current write group is served. */
   void endSlice() {
     remainingSessionCount = 0;
@@ -129,7 +145,7 @@ final class FanOutScheduler {
   }
 
   private void scheduleRemainingWork() {
-    if (!queuedSessions.isEmpty() || hasReadyRows()) {
+    if (!queuedSessions.isEmpty() || hasReadyRows() || hasReadyWindow()) {
       scheduleSlice();
     } else if (findWaitingRegion(0) >= 0) {
       schedulePoll();
@@ -151,6 +167,7 @@ final class FanOutScheduler {
   private void fillSlice(long nowMillis) {
     remainingSessionCount = MAX_SLICE_SESSION_COUNT;
     minLinkClass = burstHold.computeMinLinkClass(nowMillis);
+    serveWindows(nowMillis);
     orderRegions(nowMillis);
     // Otherwise resends that keep expiring would hold up regions that have had no time slice.
     isQueueTimeSlice = !isQueueTimeSlice || regionKeys.isEmpty();
@@ -206,6 +223,31 @@ final class FanOutScheduler {
       index = findWaitingRegion(index + 1);
     }
     return index >= 0;
+  }
+
+  /** A session of a paused region keeps its turn, or frequent instructions would starve it. */
+  private boolean isReady(ConnectionWindow window) {
+    BatterySession session = window.waitingSessions.peekFirst();
+    return session != null
+        && window.hasRoom(clock.getInputLagMillis())
+        && !session.region.pause.isPaused();
+  }
+
+  private boolean hasReadyWindow() {
+    return !listedWindows.isEmpty() && listedWindows.stream().anyMatch(this::isReady);
+  }
+
+  private void serveWindows(long nowMillis) {
+    for (int count = listedWindows.size(); count > 0 && remainingSessionCount > 0; count--) {
+      ConnectionWindow window = listedWindows.removeFirst();
+      while (remainingSessionCount > 0 && isReady(window)) {
+        serveQueuedSession(window.waitingSessions.removeFirst(), nowMillis);
+      }
+      window.isListed = !window.waitingSessions.isEmpty();
+      if (window.isListed) {
+        listedWindows.addLast(window);
+      }
+    }
   }
 
   private void serveQueuedSession(BatterySession session, long nowMillis) {

@@ -196,7 +196,8 @@ public final class GatewayDelivery implements EnrolmentView {
             enrolment,
             handle,
             getRegion(enrolment.regionIndex()),
-            sessions.internGroup(sink.getWriteGroup(handle)));
+            sessions.internGroup(sink.getWriteGroup(handle)),
+ sessions.internWindow(sink.getConnectionNumber(handle)));
     sessions.addSession(session);
     // A retired battery's session only uploads readings.
     session.isAttached = !enrolment.isRetired();

@@ -66,7 +66,7 @@ final class InFlightSetpoints {
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
     long deadlineMillis =
-        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(link, nowMillis));
+        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(session, nowMillis));
     long previousEndMillis =
         Math.min(
             clock.toGatewayMillis(session.state.sent.getEndMillis()),
@@ -97,30 +97,34 @@ final class InFlightSetpoints {
         nowMillis,
         clock.getJournalTimeMillis(nowMillis));
     session.region.totals.endMonitorChange(session);
-    limiter.recordSent(nowMillis);
+    if (!session.group.isShared()) {
+      limiter.recordSent(session.window.sessionCount, nowMillis);
+    }
     sentCount++;
     return sink.sendSetpoint(session, setpoint);
   }
 
   /**
    * Input lag ages the uptime mapping, which shortens each window, and delays the expiries from
-   * which a link's estimate would learn that.
+   * which a link's estimate would learn that. On a limited connection, no battery's last round trip
+   * predicts its next.
    */
-  private long computeWindowMillis(BatteryLink link, long nowMillis) {
+  private long computeWindowMillis(BatterySession session, long nowMillis) {
     int windowMillis = settings.deliveryWindowMillis();
     int maxMillis = BatteryLink.computeMaxWindowMillis(windowMillis);
-    return clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS
+    return clock.getInputLagMillis() >= BatteryLink.BACKLOG_LAG_MILLIS || session.window.isLimited()
         ? maxMillis
         : Math.min(
             maxMillis,
-            link.computeWindowMillis(windowMillis) + queueDelay.getDelayMillis(nowMillis));
+            session.link.computeWindowMillis(windowMillis) + queueDelay.getDelayMillis(nowMillis));
   }
 
   /** Records the answer to a setpoint or a probe that left at {@code sentMillis}. */
   void recordRoundTrip(
       BatterySession session, BatteryLink.Answer answer, long sentMillis, long nowMillis) {
     BatteryLink link = session.link;
-    if (link.isMeasured()) {
+    session.window.recordRoundTrip(nowMillis - sentMillis, nowMillis);
+    if (link.isMeasured() && !session.window.isLimited()) {
       int connectionKey = session.group.isShared() ? ~session.group.number : session.getHandle();
       boolean isFirstInPacket = connectionKey != lastConnectionKey;
       lastConnectionKey = connectionKey;
@@ -152,13 +156,26 @@ final class InFlightSetpoints {
     SetpointBatch batch = session.region.getBatch(setpointIndex);
     boolean isExpired = result == ConfirmationResult.EXPIRED;
     long sentMillis = session.region.attempts.getSentMillis(attempt);
+    long spareMillis = session.region.attempts.getDeadlineMillis(attempt) - nowMillis;
+    if (isExpired && spareMillis > 0) {
+      session.link.recordEarlyExpiry(spareMillis, settings.deliveryWindowMillis());
+    }
+    if (session.group.isShared()) {
+      updateWindow(session, attempt, isExpired, nowMillis);
+    }
     session.state.recordAnswer(attempt, batch, result);
     recordRoundTrip(
         session,
         isExpired ? BatteryLink.Answer.EXPIRED : BatteryLink.Answer.APPLIED,
         sentMillis,
         nowMillis);
-    limiter.recordAnswer(isExpired, queueDelay.getDelayMillis(nowMillis), nowMillis);
+    if (!session.group.isShared()) {
+      // A prompt refusal has waited in no queue.
+      limiter.recordAnswer(
+          isExpired && spareMillis < RoundTripEstimate.MARGIN_MILLIS,
+          queueDelay.getDelayMillis(nowMillis),
+          nowMillis);
+    }
     if (result == ConfirmationResult.APPLIED) {
       appliedCount++;
       session.link.recordAppliedSetpoint();
@@ -168,6 +185,24 @@ final class InFlightSetpoints {
     expiredCount += isExpired ? 1 : 0;
     if (session.region.isSuperseded(batch)) {
       barrierReporter.scheduleCheck();
+    }
+  }
+
+  /** One expiry indicates a late packet, and only a battery's second one a lack of bandwidth. */
+  private void updateWindow(
+      BatterySession session, int attempt, boolean isExpired, long nowMillis) {
+    Attempts attempts = session.region.attempts;
+    long sentMillis = attempts.getSentMillis(attempt);
+    int windowMillis = settings.deliveryWindowMillis();
+    if (!isExpired) {
+      session.window.recordDelivery(
+          attempts.getPosition(attempt), nowMillis - sentMillis, windowMillis);
+    } else if (session.link.hasFailed()) {
+      session.window.recordLoss(
+          sentMillis,
+          session.link.computeInputLagMillis(clock.getInputLagMillis()),
+          nowMillis,
+          windowMillis);
     }
   }
 }

@@ -3,7 +3,8 @@ package com.rubicell.gateway.delivery;
 import java.util.Arrays;
 
 /**
- * Limits a gateway's setpoint rate to what the path to its batteries has been seen to carry.
+ * Limits a gateway's setpoint rate to what the path to its batteries has been seen to carry. It
+ * counts only batteries with a connection of their own; a hub has a {@link ConnectionWindow}.
  *
  * <p>Setpoints that queue at a shared bottleneck expire and are sent again into the same queue, so
  * without a limit a path with three times the mean load collapses. TCP does not prevent that,
@@ -23,7 +24,6 @@ final class SendLimiter {
 
   private final int[] answerCountHistory = new int[HISTORY_INTERVAL_COUNT];
   private long intervalNumber;
-  private int statusCount;
   private int answerCount;
 
   private int expiredCount;
@@ -37,11 +37,6 @@ final class SendLimiter {
   private long bottleneckCount;
   private long nextSendNanos;
 
-  void recordStatus(long nowMillis) {
-    advanceInterval(nowMillis);
-    statusCount++;
-  }
-
   void recordAnswer(boolean isExpired, int queueDelayMillis, long nowMillis) {
     advanceInterval(nowMillis);
     answerCount++;
@@ -49,7 +44,16 @@ final class SendLimiter {
     expiredCount += isExpired ? 1 : 0;
   }
 
-  void recordSent(long nowMillis) {
+  /** {@code connectionCount} is the number of batteries with a connection of their own. */
+  void recordSent(int connectionCount, long nowMillis) {
+    advanceInterval(nowMillis);
+    // The path carries a status from every battery each second, so no fan-out needs to take longer.
+    setpointsPerInterval =
+        Math.max(
+            setpointsPerInterval,
+            Math.max(
+                MIN_ANSWER_COUNT,
+                connectionCount / (SessionTiming.STATUS_INTERVAL_MILLIS / INTERVAL_MILLIS)));
     nextSendNanos =
         Math.max(nextSendNanos, (nowMillis - MAX_CREDIT_MILLIS) * 1_000_000)
             + INTERVAL_MILLIS * 1_000_000L / setpointsPerInterval;
@@ -70,7 +74,7 @@ final class SendLimiter {
   private void finishInterval(long nowMillis) {
     answerCountHistory[(int) (intervalNumber % HISTORY_INTERVAL_COUNT)] = answerCount;
     // Behind a standing queue, answers arrive at the bottleneck's rate. The recent maximum is used,
-    // so that one slow hub does not limit the others.
+    // because the first and last intervals of a fan-out have fewer.
     long capacity = Arrays.stream(answerCountHistory).max().orElseThrow();
     // Expiries are compared with the capacity, because the last answers of a fan-out are all late.
     if (answerCount >= MIN_ANSWER_COUNT && expiredCount * (long) THRESHOLD_DIVISOR >= capacity) {
@@ -86,10 +90,7 @@ final class SendLimiter {
               + 1
               + bottleneckCount / 128;
     }
-    // The path carries a status from every battery each second, so no fan-out needs to take longer.
-    setpointsPerInterval = Math.max(setpointsPerInterval, statusCount);
     intervalNumber = nowMillis / INTERVAL_MILLIS;
-    statusCount = 0;
     answerCount = 0;
     expiredCount = 0;
     hasWaited = false;

@@ -75,7 +75,14 @@ final class SessionExaminer {
             - session.link.computeInputLagMillis(clock.getInputLagMillis())
             - SessionTiming.ANSWER_TIMEOUT_MILLIS
             - windowMillis;
-    boolean isSetpointUnanswered = session.state.recordAnswerTimeout(limitMillis);
+    boolean isSetpointUnanswered = session.state.hasAttemptBefore(limitMillis);
+    if (isSetpointUnanswered) {
+      if (session.group.isShared()) {
+        session.window.recordLoss(limitMillis, clock.getInputLagMillis(), nowMillis, windowMillis);
+      }
+      session.link.recordRefusedSetpoint(limitMillis, clock.getInputLagMillis(), nowMillis);
+      session.state.recordAnswerTimeout(limitMillis);
+    }
     if (session.state.hasContinuationBefore(inputMillis - DeliveryTiming.DEPRIORITIZATION_MILLIS)) {
       session.state.recordContinuationTimeout();
     }
@@ -83,9 +90,6 @@ final class SessionExaminer {
         session.probeSentMillis != SessionTiming.NO_TIME && session.probeSentMillis < limitMillis;
     if (isProbeUnanswered) {
       session.probeSentMillis = SessionTiming.NO_TIME;
-    }
-    if (isSetpointUnanswered) {
-      session.link.recordRefusedSetpoint(limitMillis, clock.getInputLagMillis(), nowMillis);
     }
     if (isProbeUnanswered || isSetpointUnanswered) {
       session.link.recordAnswer(

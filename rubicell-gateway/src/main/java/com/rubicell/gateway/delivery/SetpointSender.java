@@ -19,7 +19,6 @@ final class SetpointSender {
 
   private final int windowMillis;
   private final GatewayClock clock;
-  private final SendLimiter limiter = new SendLimiter();
   private final LeaseRenewer leases;
   final InFlightSetpoints inFlight;
   private final BarrierReporter barrierReporter;
@@ -35,6 +34,7 @@ final class SetpointSender {
     this.barrierReporter = barrierReporter;
     windowMillis = settings.deliveryWindowMillis();
     leases = new LeaseRenewer(settings, clock, sink);
+    var limiter = new SendLimiter();
     inFlight = new InFlightSetpoints(settings, clock, sink, leases, barrierReporter, limiter);
     scheduler =
         new FanOutScheduler(
@@ -51,7 +51,6 @@ final class SetpointSender {
   void handleStatus(BatterySession session, long uptimeMillis, long nowMillis) {
     SetpointState state = session.state;
     long journalTimeMillis = clock.getJournalTimeMillis(nowMillis);
-    limiter.recordStatus(nowMillis);
     // Without readings, the only evidence is that a refusal would have preceded this status.
     long answerMillis = windowMillis + 2L * BatterySink.HUB_CONTINUATION_DELAY_MILLIS;
     if (state.hasContinuationBefore(nowMillis - clock.getInputLagMillis() - answerMillis)
@@ -122,6 +121,9 @@ final class SetpointSender {
     int attempt = session.state.findAttempt(setpointIndex, deadlineUptimeMillis);
     if (attempt != Attempts.NONE) {
       inFlight.completeAttempt(session, setpointIndex, attempt, result, nowMillis);
+      if (session.window.isListed) {
+        scheduler.scheduleSlice();
+      }
     } else if (result != ConfirmationResult.EXPIRED
         || !session.state.recordRefusal(setpointIndex)) {
       return;
@@ -200,7 +202,7 @@ final class SetpointSender {
     // The downlink may work although no answer arrives, and a revocation cannot expire.
     if ((!isReporting
             || session.link.isSlow()
-            || (batch.isStop && !inFlight.hasRoom(session, nowMillis)))
+            || (batch.isStop && !(inFlight.hasRoom(session, nowMillis) && session.window.hasRoom(clock.getInputLagMillis()))))
         && !batch.hasPower(row)
         && (!batch.isHeld(row) || session.state.sent.hasPower())) {
       session.state.recordAttemptsAsUnconfirmed();
@@ -241,6 +243,10 @@ final class SetpointSender {
         || leastWindowMillis > clock.getRecentWindowMillis()
         || !(batch.isStop || inFlight.hasRoom(session, nowMillis))
         || scheduler.holdRow(session.region, session.row)) {
+      return false;
+    }
+    if (!session.window.hasRoom(clock.getInputLagMillis())) {
+      scheduler.queueUntilRoom(session);
       return false;
     }
     // A longer link is tried under any grant that leaves half of the window, as a fresh one does.

@@ -38,6 +38,7 @@ final class SetpointState {
   long leaseEndUptimeMillis;
 
   private final GatewayRegion region;
+  private final ConnectionWindow window;
   private final int row;
   private final int offset;
   private final EarlierSetpoints earlier = new EarlierSetpoints();
@@ -67,8 +68,9 @@ final class SetpointState {
   /** When the oldest continuation whose outcome is unknown was sent. */
   private long continuationMillis = NO_TIME;
 
-  SetpointState(GatewayRegion region, int row) {
+  SetpointState(GatewayRegion region, int row, ConnectionWindow window) {
     this.region = region;
+    this.window = window;
     this.row = row;
     offset = region.table.offsets[row];
   }
@@ -158,6 +160,14 @@ final class SetpointState {
     return attemptCount > 0 && region.attempts.getSentMillis(firstAttempt) > timeMillis;
   }
 
+  boolean hasAttemptBefore(long timeMillis) {
+    int attempt = firstAttempt;
+    while (attempt != Attempts.NONE && region.attempts.getSentMillis(attempt) >= timeMillis) {
+      attempt = region.attempts.getNext(attempt);
+    }
+    return attempt != Attempts.NONE;
+  }
+
   /** Returns the attempt that a confirmation answers, or {@link Attempts#NONE}. */
   int findAttempt(long setpointIndex, long applyByUptimeMillis) {
     return region.attempts.findAttempt(firstAttempt, setpointIndex, applyByUptimeMillis);
@@ -220,7 +230,7 @@ final class SetpointState {
     region.table.steadyWatts[row] = sent.getSteadyWatts();
     firstAttempt =
         region.attempts.addAttempt(
-            firstAttempt, servedIndex, applyByUptimeMillis, nowMillis, deadlineMillis);
+            firstAttempt, servedIndex, applyByUptimeMillis, nowMillis, deadlineMillis, ++window.inFlightCount);
     attemptCount++;
     isRefused = false;
     batch.recordSent(deadlineMillis, region.table.getLinkClass(row));
@@ -307,13 +317,8 @@ final class SetpointState {
     }
   }
 
-  /**
-   * Stops waiting for answers to the setpoints sent before {@code timeMillis}.
-   *
-   * @return whether there were any
-   */
-  boolean recordAnswerTimeout(long timeMillis) {
-    int previousCount = attemptCount;
+  /** Stops waiting for answers to the setpoints sent before {@code timeMillis}. */
+  void recordAnswerTimeout(long timeMillis) {
     for (int attempt = firstAttempt; attempt != Attempts.NONE; ) {
       int next = region.attempts.getNext(attempt);
       if (region.attempts.getSentMillis(attempt) < timeMillis) {
@@ -325,7 +330,6 @@ final class SetpointState {
       }
       attempt = next;
     }
-    return attemptCount < previousCount;
   }
 
   /** Records that no outstanding answer or evidence will arrive. */
@@ -383,6 +387,7 @@ final class SetpointState {
   private void removeAttempt(int attempt) {
     firstAttempt = region.attempts.removeAttempt(firstAttempt, attempt);
     attemptCount--;
+    window.inFlightCount--;
   }
 
   private void forEachAttemptIndex(LongConsumer action) {

@@ -33,12 +33,13 @@ class AttemptsTest {
                 sent.setpointIndex(),
                 sent.applyByMillis(),
                 sentMillis,
-                sent.deadlineMillis());
+                sent.deadlineMillis(), (int) -sent.applyByMillis());
       } else {
         Sent sent = sents.remove(random.nextInt(sents.size()));
         int attempt = attempts.findAttempt(first, sent.setpointIndex(), sent.applyByMillis());
         assertEquals(sent.sentMillis(), attempts.getSentMillis(attempt));
         assertEquals(sent.deadlineMillis(), attempts.getDeadlineMillis(attempt));
+        assertEquals(-sent.applyByMillis(), attempts.getPosition(attempt));
         firstAttempts[session] = attempts.removeAttempt(first, attempt);
         assertEquals(
             Attempts.NONE,

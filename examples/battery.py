@@ -373,7 +373,7 @@ def main() -> None:
         host, _, port = gateway.rpartition(":")
         if not host or not port.isdigit():
             parser.error(f"a gateway must be HOST:PORT, but was {gateway!r}")
-        gateways.append((host, int(port)))
+        gateways.append((host.removeprefix("[").removesuffix("]"), int(port)))
 
     battery = Battery(arguments.charge_wh)
     backoff_limit_s = 1.0

@@ -106,12 +106,18 @@ final class Device {
     return subscriber;
   }
 
+  /** A battery that has reported gets a new session, because its last commands may be lost. */
   void setSubscriber(DeviceConnection connection) {
     if (subscriber != null && !subscriber.equals(connection)) {
       subscriber.terminate(
           Disconnect.SESSION_TAKEN_OVER, "another connection subscribed to the battery's commands");
     }
     subscriber = connection;
+    BatterySession session = sessions[0];
+    if (!isHub && session != null && session.hasReported()) {
+      detachSlot(0);
+      startSession(0, session.getEnrolment());
+    }
   }
 
   void removeSubscriber(DeviceConnection connection) {

@@ -7,8 +7,10 @@ import com.rubicell.mqtt.MqttProtocolException;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,12 @@ final class MessageResponder {
   /** How long a connection lasts after the readings of a withheld message have been dropped. */
   private static final int RESEND_DELAY_MILLIS = 60_000;
 
+  /** A hub's withheld invalid messages beyond this many count as unacknowledged. */
+  private static final int MAX_EXEMPT_INVALID_COUNT = 4096;
+
+  /** Beyond this many packet ids, a hash table is faster than a search of an array. */
+  private static final int MAX_ARRAY_SET_SIZE = 32;
+
   /** Stays empty. Most connections never need a map of their own, which would cost cache misses. */
   private static final Int2ObjectMap<Rejection> NO_REJECTIONS = new Int2ObjectArrayMap<>();
 
@@ -45,12 +53,13 @@ final class MessageResponder {
   /** The storage with which {@link #unansweredPacketIds} starts, which lies beside this object. */
   private final int[] firstPacketIds = new int[3];
 
-  private final IntSet unansweredPacketIds = new IntArraySet(firstPacketIds, 0);
+  private IntSet unansweredPacketIds = new IntArraySet(firstPacketIds, 0);
 
   /** By packet id, the answers that replace success once a message's other readings commit. */
   private Int2ObjectMap<Rejection> pendingRejections = NO_REJECTIONS;
 
   private Int2ObjectMap<Rejection> withheldRejections = NO_REJECTIONS;
+  private int withheldInvalidCount;
   private @Nullable MqttProtocolException exceededLimit;
   private long lastMessageMillis;
   private boolean isResendScheduled;
@@ -88,6 +97,10 @@ final class MessageResponder {
     }
     if (isDraining()) {
       return false;
+    }
+    if (unansweredPacketIds.size() == MAX_ARRAY_SET_SIZE
+        && unansweredPacketIds instanceof IntArraySet) {
+      unansweredPacketIds = new IntOpenHashSet(unansweredPacketIds);
     }
     unansweredPacketIds.add(packetId);
     lastMessageMillis = gateway.getTickMillis();
@@ -167,6 +180,7 @@ final class MessageResponder {
       sendError(rejection);
       sendRejection(packetId, rejection);
     } else if (isResend || connection.receivesReplies()) {
+      withheldInvalidCount++;
       withholdAnswer(packetId, rejection);
     } else {
       // Nothing else can tell this client the cause.
@@ -184,7 +198,8 @@ final class MessageResponder {
 
   /** Sends the withheld PUBACKs of invalid messages. Each retry reconsiders a held message's. */
   void answerInvalidMessages() {
-    new Int2ObjectArrayMap<>(withheldRejections)
+    withheldInvalidCount = 0;
+    new Int2ObjectLinkedOpenHashMap<>(withheldRejections)
         .forEach(
             (packetId, rejection) -> {
               if (rejection.code() == PubAck.PAYLOAD_FORMAT_INVALID
@@ -213,6 +228,7 @@ final class MessageResponder {
   private int countExemptMessages() {
     return connection.getDevice().isHub && !connection.checksReasonCodes()
         ? Math.max(heldMessageCount, withheldRejections.size())
+            - Math.max(0, withheldInvalidCount - MAX_EXEMPT_INVALID_COUNT)
         : 0;
   }
 
@@ -233,7 +249,7 @@ final class MessageResponder {
   }
 
   private static Int2ObjectMap<Rejection> makeWritable(Int2ObjectMap<Rejection> rejections) {
-    return rejections.isEmpty() ? new Int2ObjectArrayMap<>() : rejections;
+    return rejections.isEmpty() ? new Int2ObjectLinkedOpenHashMap<>(1) : rejections;
   }
 
   private boolean hasPendingMessages() {

@@ -60,6 +60,21 @@ class HiddenReasonCodeTest {
   }
 
   @Test
+  void disconnectsAHubWithTooManyWithheldInvalidMessages() {
+    JsonClient hub = connectHub("publisher");
+    hub.sendSubscribe();
+    for (int count = 0; count < 4096 + 256; count++) {
+      hub.sendReport("[" + reading + ",7]");
+    }
+    assertTrue(hub.isOpen());
+
+    hub.sendReport("[" + reading + ",7]");
+
+    hub.expectPacket("DISCONNECT", 0x93, "unacknowledged messages");
+    assertEquals(List.of(), hub.takeReasonCodes());
+  }
+
+  @Test
   void disconnectsAfterAnInvalidRecordBesideAValidReading() {
     JsonClient hub = connectHub("publisher");
     hub.sendReport("[" + reading + ",{'type':'reading'}]");

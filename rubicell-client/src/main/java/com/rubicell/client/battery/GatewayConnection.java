@@ -137,7 +137,7 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     writeControlPacket(
         MqttMessageBuilders.connect()
             .protocolVersion(MqttVersion.MQTT_5)
-            .clientId(devices.getFirst().getBatteryId())
+            .clientId(selectClientId())
             .username(identity.toString())
             .cleanSession(true)
             .properties(properties)
@@ -149,6 +149,21 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
             .addSubscription(MqttQoS.AT_MOST_ONCE, "v1/" + format.getLabel() + "/#")
             .build());
     flushPackets();
+  }
+
+  /**
+   * Returns the first valid battery id, so that a reconnection replaces its own connection and no
+   * other of the hub. Without one, the gateway assigns an id.
+   */
+  private String selectClientId() {
+    for (int slot = 0; slot < devices.size(); slot++) {
+      try {
+        return ids.getId(slot);
+      } catch (RuntimeException _) {
+        // The slot's attachment reports the failure.
+      }
+    }
+    return "";
   }
 
   boolean isEstablished() {
@@ -178,8 +193,12 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   void advanceTimers() {
     boolean expectsResponse = store.getUnacknowledgedMessageCount() > 0;
     int timeoutSeconds = client.computeResponseTimeoutSeconds();
-    if (expectsResponse
-        && ++silentSeconds > timeoutSeconds + ByteStream.getInputLagMillis() / 1000) {
+    long limitSeconds = timeoutSeconds + ByteStream.getInputLagMillis() / 1000;
+    boolean isRequestUnanswered =
+        isEstablished
+            && (silence.hasPinged() || hasPendingAttachment())
+            && getTimerMillis() - silence.getSinceMillis() > 1000 * limitSeconds;
+    if ((expectsResponse && ++silentSeconds > limitSeconds) || isRequestUnanswered) {
       closeWithReason("the gateway did not respond for " + timeoutSeconds + " s");
     } else if (++ageSeconds % ATTACH_RETRY_SECONDS == 0) {
       int[] slots = IntStream.concat(refusedSlots.stream(), unnamedSlots.stream()).toArray();
@@ -201,13 +220,10 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
     if (isClosed() || !isEstablished) {
       return;
     }
-    boolean hasPendingAttachment =
-        attachedSlots.cardinality() + refusedSlots.cardinality() + unnamedSlots.cardinality()
-            < ids.getSlotCount();
     long remainingMillis =
         silence.computeDeadlineMillis(
                 roundTripMillis,
-                unacknowledgedCount != 0 || hasPendingAttachment,
+                unacknowledgedCount != 0 || hasPendingAttachment(),
                 identity.role() == AccessRole.HUB)
             + ByteStream.getInputLagMillis()
             - getTimerMillis();
@@ -223,6 +239,11 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       sendPing();
       checkSilence();
     }
+  }
+
+  private boolean hasPendingAttachment() {
+    return attachedSlots.cardinality() + refusedSlots.cardinality() + unnamedSlots.cardinality()
+        < ids.getSlotCount();
   }
 
   /** Returns whether the reason for a failover still holds. */

@@ -35,6 +35,11 @@ final class SilenceDetector {
     return hasPinged;
   }
 
+  /** Returns the time of the last input, or of the PINGREQ that has had none since. */
+  long getSinceMillis() {
+    return sinceMillis;
+  }
+
   /** Returns when a PINGREQ is due or, after one, when its answer is overdue. */
   long computeDeadlineMillis(long roundTripMillis, boolean expectsResponse, boolean isHub) {
     int responseMillis = isHub ? MAX_HUB_SILENCE_MILLIS : MAX_SILENCE_MILLIS;

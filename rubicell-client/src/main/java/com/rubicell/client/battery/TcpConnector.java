@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -47,7 +48,14 @@ record TcpConnector(
             result.tryFailure(connection.cause());
             return;
           }
-          Optional<SslHandler> tls = tlsFactory.apply(gateway, connection.channel());
+          Optional<SslHandler> tls;
+          try {
+            tls = Objects.requireNonNull(tlsFactory.apply(gateway, connection.channel()));
+          } catch (RuntimeException e) {
+            var _ = connection.channel().close();
+            result.tryFailure(e);
+            return;
+          }
           tls.ifPresent(handler -> handler.setHandshakeTimeoutMillis(TIMEOUT_MILLIS));
           tls.ifPresent(
               handler ->

@@ -27,6 +27,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -239,6 +240,34 @@ class BatteryClientTest {
     runSeconds(6);
 
     assertEquals(GATEWAYS, attempts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hubWithOneAddressAndNoAttachedBatteryLeavesASilentGateway(boolean isRefused) {
+    BatteryClient hub = connectHub();
+    hub.setGateways(List.of(GATEWAYS.getFirst()));
+    RecordingStream silent = stream;
+    if (isRefused) {
+      sendCommand(
+          "[{'type':'detached','slot':0,'reason':'x'},{'type':'detached','slot':1,'reason':'x'}]");
+    }
+
+    runSeconds(isRefused ? 20 : 11);
+
+    assertTrue(silent.isClosed);
+    assertNotEquals(silent, stream);
+  }
+
+  @Test
+  void connectsAHubWhoseFirstDeviceGivesNoId() {
+    batteryIds.addAll(Arrays.asList(null, "second", null));
+
+    connectHub();
+
+    assertTrue(stream.hasSent("hub:h1"));
+    assertTrue(stream.hasSent("'slot':1,'battery_id':'second'"));
+    assertTrue(failures.getLast().contains("the device of slot 0 failed"), failures::toString);
   }
 
   @Test
@@ -917,7 +946,7 @@ class BatteryClientTest {
 
   @Test
   void attachesTheOtherSlotsOfAHubAndRetriesAnInvalidBatteryId() {
-    batteryIds.addAll(List.of("client", "SN.0042"));
+    batteryIds.addAll(List.of("SN.0042", "b1", "SN.0042"));
 
     connectHub();
 
@@ -984,7 +1013,7 @@ class BatteryClientTest {
 
   @Test
   void passesAHubsRefusalToTheReadingOfItsBattery() {
-    batteryIds.addAll(List.of("client", "x", "y"));
+    batteryIds.addAll(List.of("x", "y"));
     BatteryClient hub = connectHub();
     sendCommand("[{'type':'attached','slot':0},{'type':'attached','slot':1}]");
     assertTrue(hub.addReading(0, 11, 100, 0));

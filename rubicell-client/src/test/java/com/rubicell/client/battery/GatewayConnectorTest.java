@@ -48,6 +48,30 @@ class GatewayConnectorTest {
   }
 
   @Test
+  void failsAndClosesTheSocketIfTheTlsFactoryThrows() throws Exception {
+    var failure = new IllegalStateException("the credentials are unreadable");
+    EventLoopGroup group = NettyTransport.createEventLoopGroup("test", 1);
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Future<?> result =
+          GatewayConnector.createConnector(
+                  group,
+                  (_, _) -> {
+                    throw failure;
+                  })
+              .openStream(
+                  (InetSocketAddress) server.getLocalSocketAddress(), group.next(), _ -> fail());
+      try (Socket socket = server.accept()) {
+        assertTrue(result.await(GatewayConnector.TIMEOUT_MILLIS));
+        assertEquals(failure, result.cause());
+        socket.setSoTimeout(GatewayConnector.TIMEOUT_MILLIS);
+        assertEquals(-1, socket.getInputStream().read());
+      }
+    } finally {
+      var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
   void closesTheSocketOfACancelledHandshake() throws IOException {
     SslContext context = SslContextBuilder.forClient().build();
     EventLoopGroup group = NettyTransport.createEventLoopGroup("test", 1);

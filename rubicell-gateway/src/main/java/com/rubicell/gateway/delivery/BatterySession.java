@@ -146,6 +146,10 @@ public final class BatterySession {
     }
   }
 
+  public boolean hasReported() {
+    return statusMillis != NO_TIME;
+  }
+
   /** {@code inputMillis} is the time up to which the gateway has read its input. */
   boolean isReporting(long inputMillis) {
     return statusMillis != NO_TIME && inputMillis - statusMillis < SILENCE_TIMEOUT_MILLIS;

@@ -184,8 +184,8 @@ public final class GatewayDelivery implements EnrolmentView {
   }
 
   /**
-   * Starts a session and closes the battery's previous one. Call it inside the lookup's callback:
-   * later, the enrolment may have changed.
+   * Starts a session and closes the battery's previous one. Call it inside the lookup's callback,
+   * or with the enrolment of the present session: any other may have changed.
    */
   public BatterySession attach(BatteryEnrolment enrolment, int handle) {
     int batteryIndex = enrolment.batteryIndex();
@@ -253,7 +253,7 @@ public final class GatewayDelivery implements EnrolmentView {
       long uptimeMillis,
       int stateOfChargeWattHours,
       StatusExtension extension) {
-    if (session.statusMillis == SessionTiming.NO_TIME) {
+    if (!session.hasReported()) {
       revoker.endLeaseOfFormerOffset(session);
     }
     if (!session.isAttached) {

@@ -12,14 +12,17 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExampleHandshakeTest {
   private static final int TLS_HANDSHAKE_RECORD = 0x16;
 
-  @Test
-  void leavesAGatewayThatNeverAnswersItsHandshake(@TempDir Path directory) throws Exception {
+  /** The IPv6 address is the IPv4 loopback's, because a machine may have no other. */
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "[::ffff:127.0.0.1]"})
+  void leavesAGatewayThatNeverAnswersItsHandshake(String host, @TempDir Path directory) throws Exception {
     String python =
         ExampleBattery.findInterpreter().orElseGet(() -> abort(ExampleBattery.SKIP_REASON));
     Path credentials = directory.resolve("b1");
@@ -35,7 +38,7 @@ final class ExampleHandshakeTest {
                   ExampleBattery.SCRIPT.toString(),
                   "b1",
                   "127.0.0.1:" + silent.getLocalPort(),
-                  "127.0.0.1:" + alternative.getLocalPort(),
+                  host + ":" + alternative.getLocalPort(),
                   "--credentials=" + credentials)
               .start();
       try (Socket socket = alternative.accept()) {

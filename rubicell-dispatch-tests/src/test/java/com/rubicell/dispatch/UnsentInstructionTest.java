@@ -14,6 +14,8 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.time.Duration;
@@ -434,6 +436,118 @@ class UnsentInstructionTest {
   }
 
   @Test
+  void reportsABookedCeaseThatMissedTheRunningBattery() {
+    runOnlyFirstInverter();
+    long nowMillis = fixture.simulation.getTimeMillis();
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "cease",
+            nowMillis,
+            List.of("west"),
+            0,
+            Optional.of(nowMillis + 2_000),
+            new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
+            new long[2]));
+    fixture.dropsSetpoints = true;
+    fixture.dropsRenewals = true;
+    fixture.runForMillis(10_000);
+
+    assertEquals(List.of("cease"), listUnconfirmedIds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, false, true", "2000, true, true", "16000, false, false"})
+  void reportsAStopThatADisconnectedBatteryMissesWithinItsLease(
+      int delayMillis, boolean isCancellation, boolean isReported) {
+    runOnlyFirstInverter();
+    fixture.disconnectBattery("west-0");
+    fixture.runForMillis(delayMillis);
+    if (isCancellation) {
+      cancelInstruction("running");
+    } else {
+      ceaseWest("cancel");
+    }
+    fixture.runForMillis(10_000);
+
+    assertEquals(isReported ? List.of("cancel") : List.of(), listUnsentIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsASecondCeaseOnlyIfTheFirstWasMissed(boolean isFirstMissed) {
+    runOnlyFirstInverter();
+    if (isFirstMissed) {
+      fixture.disconnectBattery("west-0");
+    }
+    ceaseWest("first");
+    fixture.runForMillis(3_000);
+    fixture.disconnectBattery("west-0");
+    fixture.restartReplica(fixture.awaitLeader());
+    ceaseWest("second");
+    fixture.runForMillis(10_000);
+
+    assertEquals(isFirstMissed ? List.of("first", "second") : List.of(), listUnsentIds());
+  }
+
+  @Test
+  void stopThatOnlyAnotherBatteryConfirmedIsPartlyUnsent() {
+    runOnlyFirstInverter();
+    fixture.disconnectBattery("west-0");
+    fixture.disconnectBattery("west-1");
+    fixture.runForMillis(1_000);
+    ceaseWest("cease");
+    fixture.connectBattery("west-1", 0);
+    fixture.runForMillis(10_000);
+
+    assertInstanceOf(
+        DispatchEvent.InstructionsPartlyUnsent.class, fixture.listEvents().getLast().event());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1000, false", "8000, true"})
+  void reportsALateLevelOfZeroWatts(int delayMillis, boolean isReported) {
+    runOnlyFirstInverter();
+    fixture.dropsSetpoints = delayMillis > 0;
+    fixture.dropsRenewals = delayMillis > 0;
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "zero", fixture.simulation.getTimeMillis(), List.of("west"), 0, 0, 20));
+    fixture.runForMillis(delayMillis);
+    fixture.dropsSetpoints = false;
+    fixture.dropsRenewals = false;
+    fixture.connectInverter("west-0", inverters.getFirst());
+    fixture.runForMillis(30_000);
+
+    assertEquals(
+        isReported,
+        fixture.listEvents().getLast().event() instanceof DispatchEvent.InstructionsPartlyUnsent);
+    assertEquals(isReported, hasDeliveryFailureEvent());
+  }
+
+  @Test
+  void holdAtAReserveDoesNotHideAnUnsentBooking() {
+    inverters.getFirst().chargeWattHours = 15_000;
+    connectInverters();
+    var reserve =
+        new Restriction(
+            "storm",
+            "",
+            List.of("west-1"),
+            Optional.empty(),
+            fixture.simulation.getTimeMillis() + 3_600_000,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(10_000));
+    fixture.appendEntry(new RestrictionAddition("administrator:test", List.of(reserve)));
+    fixture.runForMillis(4_000);
+    bookPower(4_000, "west");
+    fixture.disconnectBattery("west-0");
+    fixture.runForMillis(20_000);
+
+    assertEquals(List.of("booking"), listUnsentIds());
+  }
+
+  @Test
   void doesNotReportACeaseOfSetpointsThatWereNeverSent() {
     connectInverters();
     var _ =
@@ -516,6 +630,19 @@ class UnsentInstructionTest {
                 event instanceof DispatchEvent.InstructionsUnsent
                     || event instanceof DispatchEvent.InstructionsUnconfirmed
                     || event instanceof DispatchEvent.InstructionsPartlyUnsent);
+  }
+
+  private void runOnlyFirstInverter() {
+    inverters.getLast().chargeWattHours = 0;
+    connectInverters();
+    fixture.requireAccepted(fixture.createRequest("running", 1_000, "west"));
+    fixture.runForMillis(4_000);
+  }
+
+  private void ceaseWest(String instructionId) {
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            instructionId, fixture.simulation.getTimeMillis(), List.of("west"), 0, 0, 1));
   }
 
   private void connectInverters() {

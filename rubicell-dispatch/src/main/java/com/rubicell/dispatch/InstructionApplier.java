@@ -24,6 +24,7 @@ import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.rubicell.protocol.ClusterSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,11 +37,13 @@ import java.util.Optional;
 final class InstructionApplier {
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
+  private final long leaseMillis;
 
   private record CutKey(long instructionIndex, Span span, Span remainder) {}
 
-  InstructionApplier(DispatchState state, DeliveryCoordinator delivery) {
+  InstructionApplier(DispatchState state, DeliveryCoordinator delivery, ClusterSettings settings) {
     this.state = state;
+    leaseMillis = settings.holdTimeoutSeconds() * 1000L;
     this.delivery = delivery;
   }
 
@@ -102,7 +105,7 @@ final class InstructionApplier {
             header.index(),
             instruction.startMillis(),
             instruction.pointOffsetsMillis(),
-            split);
+            split, /* hasShortfall= */ false);
       }
     }
     addEvent(
@@ -136,7 +139,7 @@ final class InstructionApplier {
           cancellation.targetIndex(),
           header.timeMillis(),
           Profile.createStop(header.timeMillis()).offsetsMillis(),
-          stop);
+          stop, /* hasShortfall= */ false);
       state
           .getUnsent()
           .addCancellationStop(
@@ -175,18 +178,19 @@ final class InstructionApplier {
   }
 
   void applyResplit(EntryHeader header, Resplit resplit) {
+    long shortfallWatts = Math.abs(findPeak(resplit.shortfallWatts()));
     assignSetpoints(
         header,
         resplit.instructionIndex(),
         resplit.startMillis(),
         resplit.pointOffsetsMillis(),
-        resplit.split());
+        resplit.split(), shortfallWatts != 0);
     state
         .getEvents()
         .updateCounters(
             resplit.instructionIndex(),
             DeliveryCounts.ZERO,
-            Math.abs(findPeak(resplit.shortfallWatts())));
+            shortfallWatts);
   }
 
   void applyRefusal(EntryHeader header, Refusal refusal) {
@@ -275,7 +279,7 @@ final class InstructionApplier {
       long instructionIndex,
       long startMillis,
       int[] offsetsMillis,
-      RegionSplit split) {
+      RegionSplit split, boolean hasShortfall) {
     var profile = new Profile(startMillis, offsetsMillis, split.computeSetpointWatts());
     Optional<Schedule.Assignment> previous =
         state.getSchedule().findAssignment(split.regionIndex());
@@ -292,7 +296,7 @@ final class InstructionApplier {
         .prepareAssignment(
             state.getFleet().getRegion(split.regionIndex()), state.getSchedule(), assignment);
     state.getSchedule().setAssignment(assignment);
-    state.getUnsent().addAssignment(state.getSchedule(), assignment, previous);
+    state.getUnsent().addAssignment(state.getSchedule(), assignment, previous, hasShortfall, leaseMillis);
     delivery.setCurrentSetpoints(assignment.toRegionSetpoints());
   }
 

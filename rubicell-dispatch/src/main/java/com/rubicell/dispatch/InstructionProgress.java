@@ -44,17 +44,32 @@ final class InstructionProgress {
    *
    * @param isReached whether a battery followed any, or was idle as they required
    * @param powerMillis the time of the first entry of which a battery confirmed power
+   * @param changeMillis the time of the first entry that a battery confirmed which had to change.
+   *     Only a level without power uses it, and any battery counts unless it stops setpoints.
    */
   record Evidence(
-      boolean isReached, boolean hasUnconfirmed, long powerMillis, boolean hasUnconfirmedPower) {
-    static final Evidence NONE = new Evidence(false, false, NEVER, false);
+      boolean isReached, boolean hasUnconfirmed, long powerMillis, boolean hasUnconfirmedPower, @Since(7) long changeMillis) {
+    static final Evidence NONE = new Evidence(false, false, NEVER, false, NEVER);
 
     Evidence addEvidence(Evidence other) {
       return new Evidence(
           isReached || other.isReached,
           hasUnconfirmed || other.hasUnconfirmed,
           Math.min(powerMillis, other.powerMillis),
-          hasUnconfirmedPower || other.hasUnconfirmedPower);
+          hasUnconfirmedPower || other.hasUnconfirmedPower,
+          Math.min(changeMillis, other.changeMillis));
+    }
+
+    /** Returns the time of the first entry that shows that the region follows its level. */
+    long getStartMillis(boolean needsPower) {
+      if (needsPower) {
+        return powerMillis;
+      }
+      return isReached ? changeMillis : NEVER;
+    }
+
+    boolean isComplete() {
+      return powerMillis != NEVER && changeMillis != NEVER;
     }
 
     boolean hasStarted(boolean needsPower) {
@@ -72,6 +87,11 @@ final class InstructionProgress {
   record EndedSpan(int regionIndex, Span span, long powerMillis) {
     boolean hasPower() {
       return powerMillis != NEVER;
+    }
+
+    /** Returns the time from which the region's batteries had to follow it. */
+    long getDueMillis() {
+      return hasPower() ? powerMillis : span.startMillis();
     }
   }
 
@@ -99,7 +119,7 @@ final class InstructionProgress {
   /** The same, after {@link #discardColumns}. */
   private final NavigableSet<DeliveryKey> briefKeys = new TreeSet<>();
 
-  /** By region, the setpoints with power that open setpoints of 0 W have replaced. */
+  /** By region, the setpoints that a level of 0 W must stop, until a record confirms that. */
   private final Map<Integer, Schedule.Assignment> stoppedByRegion = new TreeMap<>();
 
   /** Whether an ended span had power. */
@@ -135,7 +155,7 @@ final class InstructionProgress {
 
   void addAssignment(Schedule.Assignment assignment) {
     int regionIndex = assignment.split().regionIndex();
-    if (getEvidence(regionIndex).powerMillis() == NEVER) {
+    if (!getEvidence(regionIndex).isComplete()) {
       openAssignments.put(new DeliveryKey(regionIndex, assignment.setpointIndex()), assignment);
     }
   }
@@ -165,26 +185,39 @@ final class InstructionProgress {
     boolean hasStarted =
         startsLevel(assignment, delivery.applied()) || startsLevel(assignment, record.continued());
     long entryMillis = assignment == null ? 0 : assignment.timeMillis();
+    boolean hasConfirmation = hasBit(delivery.applied()) || hasBit(record.continued());
+    Schedule.Assignment stopped = stoppedByRegion.get(key.regionIndex());
+    boolean hasChanged =
+        stopped == null ? hasConfirmation || hasBit(record.idle()) : confirmsStop(record, stopped);
     addEvidence(
         key.regionIndex(),
         new Evidence(
-            hasBit(delivery.applied()) || hasBit(record.continued()) || isIdleAsRequired(record),
+            hasConfirmation || hasChanged,
             hasBit(delivery.unconfirmed()),
             hasStarted ? entryMillis : NEVER,
-            !hasStarted && startsLevel(assignment, delivery.unconfirmed())));
-    if (hasStarted || delivery.closed()) {
+            !hasStarted && startsLevel(assignment, delivery.unconfirmed()),
+            hasChanged ? entryMillis : NEVER));
+    if (hasChanged) {
+      stoppedByRegion.remove(key.regionIndex());
+    }
+    if ((hasStarted && hasChanged) || delivery.closed()) {
       openAssignments.remove(key);
       briefKeys.remove(key);
-      stoppedByRegion.remove(key.regionIndex());
     }
     return true;
   }
 
-  /** Idle batteries show nothing of a stop, unless they include all those that it must stop. */
-  private boolean isIdleAsRequired(SparseDeliveryEntry.Region record) {
-    Schedule.Assignment stopped = stoppedByRegion.get(record.delivery().regionIndex());
-    if (stopped == null || !hasBit(record.idle())) {
-      return hasBit(record.idle());
+  /**
+   * Returns whether one of the batteries that ran under {@code stopped} has confirmed the record's
+   * setpoints, or all of them are idle. Other batteries show nothing of a stop.
+   */
+  static boolean confirmsStop(SparseDeliveryEntry.Region record, Schedule.Assignment stopped) {
+    if (startsLevel(stopped, record.delivery().applied())
+        || startsLevel(stopped, record.continued())) {
+      return true;
+    }
+    if (!hasBit(record.idle())) {
+      return false;
     }
     var otherOffsets = new BitSet();
     otherOffsets.set(0, IntColumn.countValues(stopped.split().columns().getFirst()));
@@ -214,12 +247,14 @@ final class InstructionProgress {
 
   /** See {@link UnsentInstructions#isConfirmationOverdue}. */
   boolean isConfirmationOverdue(Schedule.Level level, long assignmentMillis, long timeMillis) {
-    if (getEvidence(level.regionIndex()).powerMillis() != NEVER) {
+    Evidence evidence = getEvidence(level.regionIndex());
+    if (evidence.isComplete()) {
       return false;
     }
-    long powerMillis = findPowerMillis(level, level.span());
-    return assignmentMillis - MAX_DELAY_MILLIS <= powerMillis
-        && timeMillis - MAX_DELAY_MILLIS > powerMillis;
+    var due = new EndedSpan(level.regionIndex(), level.span(), findPowerMillis(level, level.span()));
+    return evidence.getStartMillis(due.hasPower()) == NEVER
+        && assignmentMillis - MAX_DELAY_MILLIS <= due.getDueMillis()
+        && timeMillis - MAX_DELAY_MILLIS > due.getDueMillis();
   }
 
   private static long findPowerMillis(Schedule.Level level, Span span) {
@@ -260,12 +295,11 @@ final class InstructionProgress {
               || isInRegion(briefKeys.ceiling(regionStart), regionIndex)) {
             return false;
           }
-          Evidence evidence = getEvidence(regionIndex);
+          long startMillis = getEvidence(regionIndex).getStartMillis(ended.hasPower());
           boolean isMissed =
-              evidence.hasStarted(ended.hasPower())
-                  ? ended.hasPower()
-                      && evidence.powerMillis() - MAX_DELAY_MILLIS
-                          > Math.max(ended.powerMillis(), acceptanceMillis)
+              startMillis != NEVER
+                  ? startMillis - MAX_DELAY_MILLIS
+                      > Math.max(ended.getDueMillis(), acceptanceMillis)
                   : gaps.extendGap(regionIndex, ended.span()) >= MAX_DELAY_MILLIS
                       || ended.span().endMillis() - ended.span().startMillis() >= minSpanMillis;
           if (isMissed) {

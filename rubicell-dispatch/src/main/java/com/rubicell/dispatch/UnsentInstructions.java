@@ -18,7 +18,7 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -38,14 +38,16 @@ public final class UnsentInstructions {
       List<InstructionProgress.Snapshot> progress,
       List<Report> reports,
       List<Long> unsentIndexes,
-      @Since(6) List<DeliveryGaps.Gap> gaps) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
+      @Since(6) List<DeliveryGaps.Gap> gaps,
+      @Since(7) List<RunningSetpoints.Replaced> runningSetpoints) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   private static final long STOP_MILLIS = Profile.createStop(0).getEndMillis();
 
   private final EventStore events;
   private final DeliveryGaps gaps;
+  private final RunningSetpoints runningSetpoints;
   private final Map<Long, InstructionProgress> progressByIndex = new TreeMap<>();
 
   /** The reports that are not yet in the feed. */
@@ -59,6 +61,7 @@ public final class UnsentInstructions {
   UnsentInstructions(EventStore events, Snapshot snapshot) {
     this.events = events;
     gaps = new DeliveryGaps(snapshot.gaps());
+    runningSetpoints = new RunningSetpoints(snapshot.runningSetpoints());
     reports = new ArrayList<>(snapshot.reports());
     unsentIndexes = new TreeSet<>(snapshot.unsentIndexes());
     for (InstructionProgress.Snapshot progress : snapshot.progress()) {
@@ -82,7 +85,7 @@ public final class UnsentInstructions {
       page = events.listEventsAfter(page.getLast().index(), EventChunk.MAX_EVENT_COUNT);
     }
     for (Schedule.Assignment assignment : schedule.captureSnapshot().assignments()) {
-      if (isInForce(schedule, assignment, timeMillis)) {
+      if (findLevel(schedule, assignment, timeMillis).isPresent()) {
         DeliveryCounts counts =
             events
                 .findStatus(assignment.instructionIndex())
@@ -92,7 +95,7 @@ public final class UnsentInstructions {
         if (counts.applied() + counts.continued() + counts.unconfirmed() > 0) {
           progress.addEvidence(
               assignment.split().regionIndex(),
-              new InstructionProgress.Evidence(true, false, 0, false));
+              new InstructionProgress.Evidence(true, false, 0, false, 0));
         } else if (assignment.profile().getEndMillis() > timeMillis) {
           progress.addAssignment(assignment);
         }
@@ -107,32 +110,53 @@ public final class UnsentInstructions {
             .toList(),
         List.copyOf(reports),
         List.copyOf(unsentIndexes),
-        gaps.captureSnapshot());
+        gaps.captureSnapshot(), runningSetpoints.captureSnapshot());
   }
 
   /** Ignores the stops that carry an instruction's index after its span. */
   void addAssignment(
-      Schedule schedule, Schedule.Assignment assignment, Optional<Schedule.Assignment> previous) {
-    if (isInForce(schedule, assignment, assignment.timeMillis())) {
-      addSetpoints(assignment.instructionIndex(), assignment, previous);
+      Schedule schedule,
+      Schedule.Assignment assignment,
+      Optional<Schedule.Assignment> previous,
+      boolean hasShortfall,
+      long leaseMillis) {
+    runningSetpoints.addAssignment(assignment, previous, leaseMillis);
+    Schedule.Level level = findLevel(schedule, assignment, assignment.timeMillis()).orElse(null);
+    if (level == null) {
+      return;
     }
+    InstructionProgress progress = getProgress(assignment.instructionIndex());
+    progress.addAssignment(hasShortfall ? removeHolds(assignment) : assignment);
+    if (assignment.setpointIndex() == assignment.startIndex()
+        && !level.profile().hasPowerAfter(assignment.timeMillis())) {
+      findStoppedAssignment(assignment, previous).ifPresent(progress::addStoppedAssignment);
+    }
+  }
+
+  /** Holds of 0 W start a level only if they reach it. */
+  private static Schedule.Assignment removeHolds(Schedule.Assignment assignment) {
+    return new Schedule.Assignment(
+        assignment.setpointIndex(),
+        assignment.instructionIndex(),
+        assignment.startIndex(),
+        assignment.timeMillis(),
+        assignment.profile(),
+        assignment.split().withHeld(new BitSet()));
   }
 
   /** Records the stop of one region that a cancellation's entry holds. */
   void addCancellationStop(Schedule.Assignment stop, Optional<Schedule.Assignment> previous) {
-    addSetpoints(stop.setpointIndex(), stop, previous);
+    InstructionProgress progress = getProgress(stop.setpointIndex());
+    progress.addAssignment(stop);
+    findStoppedAssignment(stop, previous).ifPresent(progress::addStoppedAssignment);
   }
 
-  private void addSetpoints(
-      long ownerIndex, Schedule.Assignment assignment, Optional<Schedule.Assignment> previous) {
-    InstructionProgress progress = getProgress(ownerIndex);
-    progress.addAssignment(assignment);
-    if (assignment.setpointIndex() == ownerIndex
-        && Arrays.stream(assignment.split().levelWatts()).allMatch(watts -> watts == 0)) {
-      previous
-          .filter(stopped -> stopped.holdsBatteryAfter(assignment.timeMillis()))
-          .ifPresent(progress::addStoppedAssignment);
-    }
+  /** Returns the setpoints whose batteries {@code assignment} must stop or release. */
+  private Optional<Schedule.Assignment> findStoppedAssignment(
+      Schedule.Assignment assignment, Optional<Schedule.Assignment> previous) {
+    return runningSetpoints
+        .findAssignment(assignment.split().regionIndex())
+        .or(() -> previous.filter(stopped -> stopped.holdsBatteryAfter(assignment.timeMillis())));
   }
 
   /** Records that {@code level} has left the schedule, and had batteries for {@code span}. */
@@ -143,6 +167,7 @@ public final class UnsentInstructions {
 
   /** {@code finishMillis} is the time at which the setpoints end or were superseded. */
   void applyDelivery(long instructionIndex, long finishMillis, SparseDeliveryEntry.Region record) {
+    runningSetpoints.applyDelivery(record);
     InstructionProgress progress = progressByIndex.get(instructionIndex);
     if (progress != null && progress.applyDelivery(record)) {
       changedIndexes.add(instructionIndex);
@@ -186,7 +211,7 @@ public final class UnsentInstructions {
   }
 
   /**
-   * Returns whether no battery has confirmed power in time, although a confirmation of {@code
+   * Returns whether no battery has confirmed its change in time, although a confirmation of {@code
    * assignment} would still count as timely. The journal dates a confirmation only by its entry.
    */
   public boolean isConfirmationOverdue(
@@ -268,12 +293,11 @@ public final class UnsentInstructions {
     return progressByIndex.computeIfAbsent(instructionIndex, _ -> new InstructionProgress());
   }
 
-  private static boolean isInForce(
+  private static Optional<Schedule.Level> findLevel(
       Schedule schedule, Schedule.Assignment assignment, long timeMillis) {
     return schedule
         .findLevelInForce(assignment.split().regionIndex(), timeMillis)
-        .filter(level -> level.instructionIndex() == assignment.instructionIndex())
-        .isPresent();
+        .filter(level -> level.instructionIndex() == assignment.instructionIndex());
   }
 
   private static boolean hasEnded(EventStatus status, long timeMillis) {

@@ -23,8 +23,8 @@ import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.rubicell.protocol.ClusterSettings;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -105,7 +105,8 @@ final class InstructionApplier {
             header.index(),
             instruction.startMillis(),
             instruction.pointOffsetsMillis(),
-            split, /* hasShortfall= */ false);
+            split,
+            /* hasShortfall= */ false);
       }
     }
     addEvent(
@@ -139,7 +140,8 @@ final class InstructionApplier {
           cancellation.targetIndex(),
           header.timeMillis(),
           Profile.createStop(header.timeMillis()).offsetsMillis(),
-          stop, /* hasShortfall= */ false);
+          stop,
+          /* hasShortfall= */ false);
       state
           .getUnsent()
           .addCancellationStop(
@@ -184,13 +186,11 @@ final class InstructionApplier {
         resplit.instructionIndex(),
         resplit.startMillis(),
         resplit.pointOffsetsMillis(),
-        resplit.split(), shortfallWatts != 0);
+        resplit.split(),
+        shortfallWatts != 0);
     state
         .getEvents()
-        .updateCounters(
-            resplit.instructionIndex(),
-            DeliveryCounts.ZERO,
-            shortfallWatts);
+        .updateCounters(resplit.instructionIndex(), DeliveryCounts.ZERO, shortfallWatts);
   }
 
   void applyRefusal(EntryHeader header, Refusal refusal) {
@@ -279,7 +279,8 @@ final class InstructionApplier {
       long instructionIndex,
       long startMillis,
       int[] offsetsMillis,
-      RegionSplit split, boolean hasShortfall) {
+      RegionSplit split,
+      boolean hasShortfall) {
     var profile = new Profile(startMillis, offsetsMillis, split.computeSetpointWatts());
     Optional<Schedule.Assignment> previous =
         state.getSchedule().findAssignment(split.regionIndex());
@@ -296,7 +297,9 @@ final class InstructionApplier {
         .prepareAssignment(
             state.getFleet().getRegion(split.regionIndex()), state.getSchedule(), assignment);
     state.getSchedule().setAssignment(assignment);
-    state.getUnsent().addAssignment(state.getSchedule(), assignment, previous, hasShortfall, leaseMillis);
+    state
+        .getUnsent()
+        .addAssignment(state.getSchedule(), assignment, previous, hasShortfall, leaseMillis);
     delivery.setCurrentSetpoints(assignment.toRegionSetpoints());
   }
 

@@ -48,7 +48,11 @@ final class InstructionProgress {
    *     Only a level without power uses it, and any battery counts unless it stops setpoints.
    */
   record Evidence(
-      boolean isReached, boolean hasUnconfirmed, long powerMillis, boolean hasUnconfirmedPower, @Since(7) long changeMillis) {
+      boolean isReached,
+      boolean hasUnconfirmed,
+      long powerMillis,
+      boolean hasUnconfirmedPower,
+      @Since(7) long changeMillis) {
     static final Evidence NONE = new Evidence(false, false, NEVER, false, NEVER);
 
     Evidence addEvidence(Evidence other) {
@@ -251,7 +255,8 @@ final class InstructionProgress {
     if (evidence.isComplete()) {
       return false;
     }
-    var due = new EndedSpan(level.regionIndex(), level.span(), findPowerMillis(level, level.span()));
+    var due =
+        new EndedSpan(level.regionIndex(), level.span(), findPowerMillis(level, level.span()));
     return evidence.getStartMillis(due.hasPower()) == NEVER
         && assignmentMillis - MAX_DELAY_MILLIS <= due.getDueMillis()
         && timeMillis - MAX_DELAY_MILLIS > due.getDueMillis();

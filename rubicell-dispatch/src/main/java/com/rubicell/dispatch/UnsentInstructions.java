@@ -40,7 +40,8 @@ public final class UnsentInstructions {
       List<Long> unsentIndexes,
       @Since(6) List<DeliveryGaps.Gap> gaps,
       @Since(7) List<RunningSetpoints.Replaced> runningSetpoints) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   private static final long STOP_MILLIS = Profile.createStop(0).getEndMillis();
@@ -110,7 +111,8 @@ public final class UnsentInstructions {
             .toList(),
         List.copyOf(reports),
         List.copyOf(unsentIndexes),
-        gaps.captureSnapshot(), runningSetpoints.captureSnapshot());
+        gaps.captureSnapshot(),
+        runningSetpoints.captureSnapshot());
   }
 
   /** Ignores the stops that carry an instruction's index after its span. */

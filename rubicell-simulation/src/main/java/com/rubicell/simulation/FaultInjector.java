@@ -70,7 +70,8 @@ final class FaultInjector {
     REPEATED_PAUSE,
     ROLE_PARTITION,
     BATTERY_AT_RATED_POWER,
-    WITHHELD_READINGS
+    WITHHELD_READINGS,
+    BATTERY_NARROW_LINK
   }
 
   private record Partition(Set<NodeId> sources, Set<NodeId> destinations) {}
@@ -270,6 +271,7 @@ final class FaultInjector {
           battery.device.disconnectFor(context.drawDurationNanos(4 * maxFaultMillis));
       case BATTERY_LINK_STALL -> battery.device.stallLink(context.drawDurationNanos(1500));
       case BATTERY_SLOW_LINK -> battery.device.setRoundTrip(context.drawDurationNanos(1200));
+      case BATTERY_NARROW_LINK -> battery.device.setReportDuration(context.drawDurationNanos(500));
       case BATTERY_EMPTY_OR_FULL ->
           battery.setStateOfCharge(
               context.getRandom().nextInt(3) * SimulatedBattery.CAPACITY_WATT_HOURS / 2);

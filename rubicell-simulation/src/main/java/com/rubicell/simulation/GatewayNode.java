@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +54,9 @@ final class GatewayNode extends SimulatedNode {
   }
 
   /** Connects {@code clientSocket} to the running process. */
-  void acceptConnection(SimulatedSocket clientSocket, LongSupplier delayNanosSupplier) {
+  void acceptConnection(SimulatedSocket clientSocket, SimulatedSocket.Link link) {
     Gateway process = Objects.requireNonNull(gateway, "the node has not been started");
-    var socket = new SimulatedSocket(context, getEnvironment()::execute, delayNanosSupplier);
+    var socket = new SimulatedSocket(context, getEnvironment()::execute, link);
     socket.connectTo(clientSocket);
     sockets.add(socket);
     process.countNewConnection();

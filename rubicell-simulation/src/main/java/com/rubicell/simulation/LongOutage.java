@@ -51,7 +51,7 @@ final class LongOutage {
         .statistics()
         .incrementCount(
             "long outages: all servers" + (duration.toDays() > 0 ? ", over a day" : ""));
-    stopNodesDuring(cluster.nodes, () -> context.simulation().runFor(duration));
+    stopAllNodesFor(duration);
   }
 
   void runPartialOutage(LivenessChecker liveness) {
@@ -80,6 +80,12 @@ final class LongOutage {
     long periodMillis = context.settings().periodSeconds() * 1000L;
     Duration duration =
         Duration.ofMillis(periodMillis - context.simulation().getTimeMillis() % periodMillis);
+    stopAllNodesFor(duration);
+  }
+
+  /** A narrow link would need longer for hours of backlog than a run allows for its recovery. */
+  private void stopAllNodesFor(Duration duration) {
+    cluster.devices.forEach(SimulatedDevice::removeBandwidthLimit);
     stopNodesDuring(cluster.nodes, () -> context.simulation().runFor(duration));
   }
 

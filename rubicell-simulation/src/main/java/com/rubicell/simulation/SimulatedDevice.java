@@ -14,12 +14,17 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
  * One battery with its own connection, or a hub: a production {@link BatteryClient} and its link.
  */
-final class SimulatedDevice {
+final class SimulatedDevice implements SimulatedSocket.Link {
+  // The approximate size of one battery's status and reading.
+  private static final int BINARY_REPORT_BYTES = 70;
+  private static final int JSON_REPORT_BYTES = 260;
+
   final List<SimulatedBattery> batteries = new ArrayList<>();
   final BatteryClient client;
 
@@ -28,6 +33,9 @@ final class SimulatedDevice {
   private final List<SimulatedSocket> sockets = new ArrayList<>();
   private final long normalRoundTripNanos;
   private final LinkModel linkModel;
+  private final int reportBytes;
+  private long normalNanosPerByte;
+  private long nanosPerByte;
   private long roundTripNanos;
   private long outageEndNanos;
   private boolean hasAttachedTooEarly;
@@ -63,6 +71,14 @@ final class SimulatedDevice {
             context.getRandom().nextInt(gateways.size()),
             context.drawBoolean(0.9) ? PayloadFormat.BINARY : PayloadFormat.JSON,
             this::openStream);
+    reportBytes =
+        batteries.size()
+            * (options.format() == PayloadFormat.JSON ? JSON_REPORT_BYTES : BINARY_REPORT_BYTES);
+    long maxReportNanos =
+        TimeUnit.MILLISECONDS.toNanos(context.settings().deliveryWindowMillis()) / 4;
+    normalNanosPerByte =
+        context.drawBoolean(0.3) ? context.getRandom().nextLong(maxReportNanos) / reportBytes : 0;
+    nanosPerByte = normalNanosPerByte;
     client =
         new BatteryClient(
             cluster.clientEventLoop,
@@ -81,6 +97,7 @@ final class SimulatedDevice {
 
   /** Restores a short link. Most clients also skip their backoff, which shortens the run. */
   void clearFaults() {
+    nanosPerByte = normalNanosPerByte;
     roundTripNanos = normalRoundTripNanos;
     if (outageEndNanos > context.getNowNanos() || context.drawBoolean(0.98)) {
       outageEndNanos = 0;
@@ -93,6 +110,16 @@ final class SimulatedDevice {
     if (context.drawBoolean(0.5)) {
       disconnectFor(0);
     }
+  }
+
+  /** Limits the bandwidth of both directions, so that one second's report takes {@code nanos}. */
+  void setReportDuration(long nanos) {
+    nanosPerByte = nanos / reportBytes;
+  }
+
+  void removeBandwidthLimit() {
+    normalNanosPerByte = 0;
+    nanosPerByte = 0;
   }
 
   void stallLink(long durationNanos) {
@@ -138,15 +165,21 @@ final class SimulatedDevice {
     }
     context.traceEvent(
         () -> "battery " + batteries.getFirst().batteryId + " connects to " + gateway.nodeId);
-    var socket = new SimulatedSocket(context, eventLoop, this::drawDelayNanos);
-    gateway.acceptConnection(socket, this::drawDelayNanos);
+    var socket = new SimulatedSocket(context, eventLoop, this);
+    gateway.acceptConnection(socket, this);
     socket.startReceiving(receiverFactory.apply(socket));
     sockets.removeIf(SimulatedSocket::isClosed);
     sockets.add(socket);
     return eventLoop.newSucceededFuture(socket);
   }
 
-  private long drawDelayNanos() {
+  @Override
+  public long getNanosPerByte() {
+    return nanosPerByte;
+  }
+
+  @Override
+  public long drawDelayNanos() {
     return linkModel.drawDelayNanos(roundTripNanos / 1e6, context.getRandom());
   }
 }

@@ -6,28 +6,35 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a TCP connection between a battery client and a gateway: in order, with delays and
- * stalls.
+ * One end of a TCP connection between a battery client and a gateway: in order, with delays, stalls
+ * and a limited bandwidth.
  */
 final class SimulatedSocket implements ByteStream {
+  /** One direction of the path between the two ends. */
+  interface Link {
+    long drawDelayNanos();
+
+    long getNanosPerByte();
+  }
+
   private final RunContext context;
   private final Executor inputExecutor;
-  private final LongSupplier delayNanosSupplier;
+  private final Link link;
   private @Nullable SimulatedSocket peer;
   private @Nullable Receiver receiver;
+  private long transmissionEndNanos;
   private long earliestArrivalNanos;
   private boolean isClosed;
   private boolean dropsOutput;
 
   /** {@code inputExecutor} runs the receiver, in the process that owns this end. */
-  SimulatedSocket(RunContext context, Executor inputExecutor, LongSupplier delayNanosSupplier) {
+  SimulatedSocket(RunContext context, Executor inputExecutor, Link link) {
     this.context = context;
     this.inputExecutor = inputExecutor;
-    this.delayNanosSupplier = delayNanosSupplier;
+    this.link = link;
   }
 
   void connectTo(SimulatedSocket other) {
@@ -90,6 +97,9 @@ final class SimulatedSocket implements ByteStream {
   }
 
   private void sendSegment(byte[] segment) {
+    transmissionEndNanos =
+        Math.max(transmissionEndNanos, context.getNowNanos())
+            + segment.length * link.getNanosPerByte();
     sendPacket(() -> getPeer().receiveSegment(segment));
   }
 
@@ -113,7 +123,7 @@ final class SimulatedSocket implements ByteStream {
       return;
     }
     SimulatedSocket destination = getPeer();
-    stallOutput(delayNanosSupplier.getAsLong());
+    stallOutput(Math.max(0, transmissionEndNanos - context.getNowNanos()) + link.drawDelayNanos());
     context
         .simulation()
         .schedule(

@@ -176,7 +176,8 @@ final class TestBattery {
   private void transmitTo(TestGateway target, int uploadMillis, Runnable handler) {
     if (isReachable) {
       cluster.scheduleTask(
-          delayMillis + uploadMillis + target.inputLagMillis, () -> target.environment.execute(handler));
+          delayMillis + uploadMillis + target.inputLagMillis,
+          () -> target.environment.execute(handler));
     }
   }
 

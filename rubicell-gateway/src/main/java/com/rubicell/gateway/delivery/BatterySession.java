@@ -73,7 +73,12 @@ public final class BatterySession {
 
   long readingMillis = NO_TIME;
 
-  BatterySession(BatteryEnrolment enrolment, int handle, GatewayRegion region, WriteGroup group, ConnectionWindow window) {
+  BatterySession(
+      BatteryEnrolment enrolment,
+      int handle,
+      GatewayRegion region,
+      WriteGroup group,
+      ConnectionWindow window) {
     this.group = group;
     this.window = window;
     this.enrolment = enrolment;

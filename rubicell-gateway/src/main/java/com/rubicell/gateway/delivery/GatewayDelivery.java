@@ -197,7 +197,7 @@ public final class GatewayDelivery implements EnrolmentView {
             handle,
             getRegion(enrolment.regionIndex()),
             sessions.internGroup(sink.getWriteGroup(handle)),
- sessions.internWindow(sink.getConnectionNumber(handle)));
+            sessions.internWindow(sink.getConnectionNumber(handle)));
     sessions.addSession(session);
     // A retired battery's session only uploads readings.
     session.isAttached = !enrolment.isRetired();

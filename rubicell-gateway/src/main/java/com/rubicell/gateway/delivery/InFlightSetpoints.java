@@ -66,7 +66,8 @@ final class InFlightSetpoints {
     BatteryLink link = session.link;
     SetpointTimes times = batch.times;
     long deadlineMillis =
-        Math.min(clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(session, nowMillis));
+        Math.min(
+            clock.getGrantDeadlineMillis(), nowMillis + computeWindowMillis(session, nowMillis));
     long previousEndMillis =
         Math.min(
             clock.toGatewayMillis(session.state.sent.getEndMillis()),

@@ -202,7 +202,9 @@ final class SetpointSender {
     // The downlink may work although no answer arrives, and a revocation cannot expire.
     if ((!isReporting
             || session.link.isSlow()
-            || (batch.isStop && !(inFlight.hasRoom(session, nowMillis) && session.window.hasRoom(clock.getInputLagMillis()))))
+            || (batch.isStop
+                && !(inFlight.hasRoom(session, nowMillis)
+                    && session.window.hasRoom(clock.getInputLagMillis()))))
         && !batch.hasPower(row)
         && (!batch.isHeld(row) || session.state.sent.hasPower())) {
       session.state.recordAttemptsAsUnconfirmed();

@@ -230,7 +230,12 @@ final class SetpointState {
     region.table.steadyWatts[row] = sent.getSteadyWatts();
     firstAttempt =
         region.attempts.addAttempt(
-            firstAttempt, servedIndex, applyByUptimeMillis, nowMillis, deadlineMillis, ++window.inFlightCount);
+            firstAttempt,
+            servedIndex,
+            applyByUptimeMillis,
+            nowMillis,
+            deadlineMillis,
+            ++window.inFlightCount);
     attemptCount++;
     isRefused = false;
     batch.recordSent(deadlineMillis, region.table.getLinkClass(row));

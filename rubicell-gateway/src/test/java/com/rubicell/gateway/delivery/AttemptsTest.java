@@ -33,7 +33,8 @@ class AttemptsTest {
                 sent.setpointIndex(),
                 sent.applyByMillis(),
                 sentMillis,
-                sent.deadlineMillis(), (int) -sent.applyByMillis());
+                sent.deadlineMillis(),
+                (int) -sent.applyByMillis());
       } else {
         Sent sent = sents.remove(random.nextInt(sents.size()));
         int attempt = attempts.findAttempt(first, sent.setpointIndex(), sent.applyByMillis());

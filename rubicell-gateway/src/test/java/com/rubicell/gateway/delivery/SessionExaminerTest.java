@@ -76,7 +76,8 @@ class SessionExaminerTest {
             false,
             "",
             List.of());
-    var session = new BatterySession(enrolment, offset, region, new WriteGroup(0), new ConnectionWindow());
+    var session =
+        new BatterySession(enrolment, offset, region, new WriteGroup(0), new ConnectionWindow());
     region.addSession(session);
     session.recordStatus(8000, StatusExtension.NONE, 0);
     session.onlineMillis = -60_000;

@@ -22,7 +22,8 @@ final class ExampleHandshakeTest {
   /** The IPv6 address is the IPv4 loopback's, because a machine may have no other. */
   @ParameterizedTest
   @ValueSource(strings = {"127.0.0.1", "[::ffff:127.0.0.1]"})
-  void leavesAGatewayThatNeverAnswersItsHandshake(String host, @TempDir Path directory) throws Exception {
+  void leavesAGatewayThatNeverAnswersItsHandshake(String host, @TempDir Path directory)
+      throws Exception {
     String python =
         ExampleBattery.findInterpreter().orElseGet(() -> abort(ExampleBattery.SKIP_REASON));
     Path credentials = directory.resolve("b1");

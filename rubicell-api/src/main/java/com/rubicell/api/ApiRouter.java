@@ -212,6 +212,12 @@ public final class ApiRouter {
   }
 
   private static void sendProblem(RoutingContext routing, ApiException problem) {
+    if (problem.getStatus() == 503
+        && routing.request().method().equals(HttpMethod.GET)
+        && EventStream.isResumption(routing)) {
+      EventStream.requestRetry(routing);
+      return;
+    }
     ApiRequest.writeJson(routing, problem.getStatus(), problem.toProblem());
   }
 }

@@ -13,7 +13,9 @@ import java.util.function.Supplier;
  */
 public final class EventStream {
   /** The client can then try a node that has events. */
-  private static final long MAX_SILENCE_MILLIS = 5_000;
+  static final long MAX_SILENCE_MILLIS = 5_000;
+
+  private static final String RETRY_FIELD = "retry: 500\n\n";
 
   private final RoutingContext routing;
   private final ApiRequest request;
@@ -63,16 +65,31 @@ public final class EventStream {
     response = routing.response();
   }
 
-  private void start() {
+  /** Returns whether a standard client is resuming its stream. Any error would stop it for good. */
+  static boolean isResumption(RoutingContext routing) {
+    return routing.request().headers().contains("last-event-id");
+  }
+
+  /** Answers with a stream that has no event, so that the client tries again. */
+  static void requestRetry(RoutingContext routing) {
+    putHeaders(routing.response());
+    routing.response().end(RETRY_FIELD);
+  }
+
+  private static void putHeaders(HttpServerResponse response) {
     response
         .putHeader("content-type", "text/event-stream")
         .putHeader("cache-control", "no-store")
         .putHeader("x-accel-buffering", "no");
+  }
+
+  private void start() {
+    putHeaders(response);
     if (ApiRequest.isHead(routing)) {
       response.end();
       return;
     }
-    response.setChunked(true).drainHandler(_ -> writeNextEvent()).write("retry: 500\n\n");
+    response.setChunked(true).drainHandler(_ -> writeNextEvent()).write(RETRY_FIELD);
     restartTimer();
     writeNextEvent();
   }

@@ -25,6 +25,7 @@ public final class TelemetryHistory {
   private final DispatchClient client;
   private final NavigableMap<Long, TelemetrySample> sampleBySecond = new ConcurrentSkipListMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
+  private volatile long receiveNanos;
 
   /** Call it on the node thread. */
   public TelemetryHistory(Environment environment, DispatchClient client) {
@@ -40,6 +41,12 @@ public final class TelemetryHistory {
 
   public Optional<TelemetrySample> findLatest() {
     return Optional.ofNullable(sampleBySecond.lastEntry()).map(Map.Entry::getValue);
+  }
+
+  /** Returns whether a sample has arrived within the time after which a silent stream ends. */
+  public boolean isCurrent() {
+    return environment.getMonotonicNanos() - receiveNanos
+        < EventStream.MAX_SILENCE_MILLIS * 1_000_000;
   }
 
   public Optional<TelemetrySample> findFirstAfter(long second) {
@@ -62,6 +69,7 @@ public final class TelemetryHistory {
   }
 
   private void addSample(TelemetrySample sample) {
+    receiveNanos = environment.getMonotonicNanos();
     long second = sample.getSecond();
     // The samples share one list of ids.
     List<String> regionIds =

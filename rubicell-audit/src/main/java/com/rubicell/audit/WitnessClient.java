@@ -91,13 +91,17 @@ record WitnessClient(Cosigner witness) {
                 .findSignature(log.formatBody(), NoteSignature.parseLines(response.body()))
                 .orElseThrow(() -> new IOException("the answer has no cosignature of that key"));
         return Optional.of(note + cosignature.format());
-      } else if (response.statusCode() == 422) {
+      } else if (response.statusCode() == 409
+          && response.body().matches("[0-9]{1,18}\n")
+          && Long.parseLong(response.body().strip()) != oldSize) {
+        oldSize = Long.parseLong(response.body().strip());
+      } else if (response.statusCode() == 422
+          // Version 1.0.0 of the protocol answers so to another root at the same size.
+          || (response.statusCode() == 409 && oldSize == treeSize)) {
         if (!Files.exists(getRefusalFile())) {
           StateDirectory.replaceFile(getRefusalFile(), request.getBytes(UTF_8));
         }
         break;
-      } else if (response.statusCode() == 409 && response.body().matches("[0-9]{1,18}\n")) {
-        oldSize = Long.parseLong(response.body().strip());
       } else {
         throw new IOException("HTTP status " + response.statusCode() + " for the log " + origin);
       }

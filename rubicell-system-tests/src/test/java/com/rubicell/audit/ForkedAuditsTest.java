@@ -142,11 +142,13 @@ class ForkedAuditsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, ALARM witness: http://localhost",
-    "1, ALARM fork: witness witness.example has cosigned another history",
-    "2, ALARM fork: witness witness.example has cosigned another history"
+    "0, false, ALARM witness: http://localhost",
+    "1, false, ALARM fork: witness witness.example has cosigned another history",
+    "1, true, ALARM fork: witness witness.example has cosigned another history",
+    "2, false, ALARM fork: witness witness.example has cosigned another history"
   })
-  void aWitnessCosignsOnlyOneSideOfAFork(int ownEntryCount, String alarm) throws IOException {
+  void aWitnessCosignsOnlyOneSideOfAFork(int ownEntryCount, boolean isFirstVersion, String alarm)
+      throws IOException {
     for (int index = 0; index < ownEntryCount; index++) {
       own.journals.appendBooking("own-" + index, PERIOD * 1_800_000, 1000, 10, 0);
     }
@@ -156,6 +158,7 @@ class ForkedAuditsTest {
     var _ = own.runAudit();
     backdateCheckpoint(1);
     try (var witness = new MockWitness()) {
+      witness.isFirstVersion = isFirstVersion;
       assertOutput(peer.runAudit(witness.getOptions()), 0, "");
       assertOutput(own.runAudit(witness.getOptions()), 1, alarm);
     }

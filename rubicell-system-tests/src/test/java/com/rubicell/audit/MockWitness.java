@@ -26,6 +26,9 @@ final class MockWitness implements AutoCloseable {
   private final Map<String, Checkpoint> latestByOrigin = new HashMap<>();
   private final HttpServer server;
 
+  /** Version 1.0.0 answers 409, and not 422, to another root at the same size. */
+  boolean isFirstVersion;
+
   MockWitness() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/add-checkpoint", this::handleRequest);
@@ -62,7 +65,7 @@ final class MockWitness implements AutoCloseable {
       body = latestSize;
     } else if (latest != null
         && !ConsistencyProof.parse(proof).verifyConsistency(latest, submitted)) {
-      status = 422;
+      status = isFirstVersion && latest.treeSize() == submitted.treeSize() ? 409 : 422;
       body = "inconsistent\n";
     } else {
       latestByOrigin.put(lines.getFirst(), submitted);

@@ -15,6 +15,10 @@ import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.Credentials;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,10 +29,14 @@ import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Reads telemetry and declarations from a running cluster, as docs/telemetry.md describes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TelemetryTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -94,6 +102,36 @@ class TelemetryTest {
                 .openTelemetry(List.of("south"), OptionalLong.of(samples.get(1).getId()))) {
       for (TelemetrySample expected : samples.subList(2, samples.size())) {
         assertEquals(expected, stream.awaitSample(TIMEOUT));
+      }
+    }
+  }
+
+  /** It runs last, because the outage disturbs the samples and the capacity. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void refusesANewStreamWithoutALeaderButKeepsAnEventSourceRetrying() throws Exception {
+    List<NodeId> replicas = site.cluster.getSettings().getDispatchReplicas();
+    Path credentials = site.cluster.getDirectory().getCredentialsDirectory(AccessRole.VIEWER);
+    var request =
+        HttpRequest.newBuilder(site.apiClient.getEndpoints().getFirst().resolve("/v1/telemetry"));
+    for (NodeId replica : replicas) {
+      site.cluster.pauseNode(replica);
+    }
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(Credentials.load(credentials).createJdkContext())
+            .build()) {
+      TestCluster.waitUntil(
+          "a new stream is refused",
+          () -> client.send(request.build(), BodyHandlers.discarding()).statusCode() == 503);
+
+      request.header("Last-Event-ID", Long.toString(Instant.now().getEpochSecond()));
+      HttpResponse<String> response = client.send(request.build(), BodyHandlers.ofString());
+
+      assertEquals(List.of(200, "retry: 500\n\n"), List.of(response.statusCode(), response.body()));
+    } finally {
+      for (NodeId replica : replicas) {
+        site.cluster.resumeNode(replica);
       }
     }
   }

@@ -47,6 +47,9 @@ public final class TelemetryRoutes {
       }
     }
     long[] lastSecond = {parsePosition(request, latest.getSecond())};
+    if (!history.isCurrent() && lastSecond[0] >= latest.getSecond()) {
+      throw new ApiException(503, "no_quorum", "no dispatch leader has sent a recent sample");
+    }
     streams.openStream(
         request,
         () ->
@@ -75,7 +78,8 @@ public final class TelemetryRoutes {
     long maxSecond = latestSecond + TelemetryHistory.SECONDS;
     long afterSecond = request.getLongParameter("after", latestSecond, 0, maxSecond);
     Optional<String> header =
-        Optional.ofNullable(request.getRouting().request().getHeader("last-event-id"));
+        Optional.ofNullable(request.getRouting().request().getHeader("last-event-id"))
+            .filter(id -> !id.isEmpty());
     if (header
         .filter(id -> !id.matches("[0-9]{1,18}") || Long.parseLong(id) > maxSecond)
         .isPresent()) {

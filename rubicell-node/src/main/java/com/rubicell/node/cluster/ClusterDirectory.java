@@ -94,7 +94,14 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
           Objects.requireNonNull(file.getParent()).getFileName().toString(),
           ClusterConfiguration.read(file));
     }
+    // After a restore to other hosts, the former ones agree with each other too.
+    long epoch =
+        configurationByHost.values().stream()
+            .mapToLong(candidate -> candidate.getSettings().epoch())
+            .max()
+            .orElse(0);
     return configurationByHost.values().stream()
+        .filter(candidate -> candidate.getSettings().epoch() == epoch)
         .filter(candidate -> isOnAllHosts(candidate.getTopology(), configurationByHost))
         .findFirst()
         .or(() -> configurationByHost.values().stream().findFirst());

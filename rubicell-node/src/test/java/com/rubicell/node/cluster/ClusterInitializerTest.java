@@ -248,8 +248,10 @@ class ClusterInitializerTest {
         readTrustFile().keys().contains(TrustedKey.createUnbounded(api, key.getVerificationKey())));
   }
 
-  @Test
-  void ignoresTheFileOfAFormerHostWhateverItsModificationTime() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresTheFileOfAFormerHostWhateverItsModificationTime(boolean replacesEveryHost)
+      throws IOException {
     moveNodes("127.0.0.2", REPLICA);
     Path formerFile = cluster.getHostDirectory(REPLICA).resolve(ClusterConfiguration.FILE_NAME);
     cluster =
@@ -258,7 +260,10 @@ class ClusterInitializerTest {
             cluster
                 .configuration()
                 .edit(document -> document.withObjectProperty("cluster").put("epoch", 2)));
-    moveNodes("127.0.0.3", REPLICA);
+    moveNodes(
+        "127.0.0.3",
+        (replacesEveryHost ? cluster.getTopology().getNodes() : List.of(REPLICA))
+            .toArray(NodeId[]::new));
     Files.setLastModifiedTime(formerFile, FileTime.from(Instant.now().plusSeconds(60)));
 
     ConfigurationChecks.checkUpdate(cluster);

@@ -1,5 +1,10 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.RatingHistory;
+import com.rubicell.metering.EnrolmentView;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.RatingChange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +74,30 @@ class SizeLimitsTest {
     assertTrue(state.getEvents().getExpiredIndex() > 0);
     assertEquals(1, state.getEvents().listLatestEvents(1).size());
     assertTrue(acceptedCount > 500 && acceptedCount < 750, "accepted parts: " + acceptedCount);
+  }
+
+  @Test
+  void countsFormerRatingsInTheSnapshotAndBoundsThemUntilTheyExpire() {
+    var state = new DispatchState(DispatchFixture.SETTINGS);
+    var battery = new Enrolment.Battery("north-0", 0, 0, DispatchFixture.RATING);
+    state.getFleet().applyEnrolment(new Enrolment("", 0, List.of("north"), 0, List.of(battery)));
+    long initialEventBytes = SizeLimits.computeEventBytes(state);
+    var part =
+        new FleetImportPart(
+            "", 1, 0, 1, Optional.empty(), true, DispatchFixture.createRows("north", 1));
+    for (int count = 0; count < RatingHistory.MAX_CHANGE_COUNT; count++) {
+      assertEquals(Optional.empty(), EntryValidator.findImportError(state, part));
+      var rating = new BatteryRating(1, count, 1, "");
+      state.applyRatingChange(1_000L * count, new RatingChange("", new int[1], List.of(rating)));
+    }
+
+    assertTrue(
+        SizeLimits.computeEventBytes(state)
+            < initialEventBytes - 12L * RatingHistory.MAX_CHANGE_COUNT);
+    assertTrue(
+        EntryValidator.findImportError(state, part).toString().contains("changed 10000 times"));
+    state.limitSnapshotSize(part, 1_000L * (EnrolmentView.CORRECTION_HORIZON_SECONDS + 1));
+    assertEquals(Optional.empty(), EntryValidator.findImportError(state, part));
   }
 
   private static List<RegionSplit> createSplits(int regionCount, int columnCount, byte[] column) {

@@ -131,20 +131,21 @@ public final class DispatchState implements DeliveryHost, SealContext {
     meterCorrections =
         new MeterCorrectionLedger((int) (periodMillis / 1000), snapshot.meterCorrections());
     imports = new ImportLedger(snapshot.imports());
-    events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
+    events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(this));
     wear = new WearLedger(snapshot.wear());
     charges = new ChargeLedger(snapshot.charges());
     deferredRisks = new DeferredRisks(snapshot.deferredRisks());
     declarationsUntilMillis = snapshot.declarationsUntilMillis();
   }
 
-  /** Makes room in the snapshot if the applied {@code entry} changed the size of the fleet. */
+  /** Call it after each entry. It gives the events what the fleet leaves of the snapshot. */
   void limitSnapshotSize(DispatchEntry entry, long timeMillis) {
-    if (entry instanceof FleetImportPart
+    if (ratingHistory.removeExpiredChange(timeMillis)
+        || entry instanceof FleetImportPart
         || entry instanceof FleetImportEnd
         || entry instanceof Enrolment
         || entry instanceof RatingChange) {
-      events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(fleet, imports));
+      events.setMaxSnapshotBytes(SizeLimits.computeEventBytes(this));
       events.expireChunks(timeMillis);
     }
   }
@@ -267,6 +268,10 @@ public final class DispatchState implements DeliveryHost, SealContext {
 
   public MeterCorrectionLedger getMeterCorrections() {
     return meterCorrections;
+  }
+
+  RatingHistory getRatingHistory() {
+    return ratingHistory;
   }
 
   ImportLedger getImports() {

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.fleet.RatingHistory;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.fleet.ZoneValidator;
@@ -77,6 +78,7 @@ public final class EntryValidator {
           batteryIds.add(row.batteryId())
               ? StagedImport.findRowError(fleet, row, part.allowChanges())
                   .or(() -> zoneValidator.findRowError(row))
+                  .or(() -> findHistoryExcess(state, row))
               : Optional.of("the battery has more than one row");
       error.ifPresent(detail -> errors.add(new BatteryError(row.batteryId(), detail)));
     }
@@ -103,8 +105,20 @@ public final class EntryValidator {
                   + " batteries",
               List.of()));
     }
-    return SizeLimits.findImportExcess(fleet, state.getImports(), part)
+    return SizeLimits.findImportExcess(state, part)
         .map(detail -> new Rejected(detail, List.of()));
+  }
+
+  private static Optional<String> findHistoryExcess(DispatchState state, FleetImportPart.Row row) {
+    int index = state.getFleet().findBatteryIndex(row.batteryId());
+    return index >= 0
+            && state.getRatingHistory().countChanges(index) >= RatingHistory.MAX_CHANGE_COUNT
+            && RatingHistory.isRecorded(state.getFleet().getBattery(index).rating(), row.rating())
+        ? Optional.of(
+            "max_charge_w, max_discharge_w or hub_id has changed "
+                + RatingHistory.MAX_CHANGE_COUNT
+                + " times in the correction horizon, which is the limit; use a restriction instead")
+        : Optional.empty();
   }
 
   /** Throws an {@link IllegalArgumentException} where {@link #findError} returns its message. */

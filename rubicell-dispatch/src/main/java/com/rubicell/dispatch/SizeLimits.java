@@ -58,22 +58,27 @@ public final class SizeLimits {
   }
 
   /** Returns the bytes of events that fit beside the fleet and the staged import. */
-  static long computeEventBytes(Fleet fleet, ImportLedger imports) {
-    return SHARED_SNAPSHOT_BYTES - fleet.computeSnapshotBytes() - imports.computeStagedBytes();
+  static long computeEventBytes(DispatchState state) {
+    return SHARED_SNAPSHOT_BYTES
+        - computeFleetBytes(state)
+        - state.getImports().computeStagedBytes();
+  }
+
+  private static long computeFleetBytes(DispatchState state) {
+    return state.getFleet().computeSnapshotBytes() + state.getRatingHistory().getSnapshotBytes();
   }
 
   /** Describes why the fleet might outgrow its share once {@code part} is staged and enrolled. */
-  static Optional<String> findImportExcess(
-      Fleet fleet, ImportLedger imports, FleetImportPart part) {
+  static Optional<String> findImportExcess(DispatchState state, FleetImportPart part) {
     long stagedBytes =
-        (part.partIndex() == 0 ? 0 : imports.computeStagedBytes())
+        (part.partIndex() == 0 ? 0 : state.getImports().computeStagedBytes())
             + RecordCodec.of(FleetImportPart.class).computeSize(part);
     long rowCount = (long) part.partIndex() * FleetImportPart.MAX_ROW_COUNT + part.rows().size();
-    return fleet.computeSnapshotBytes() + 2 * stagedBytes + rowCount * BATTERY_OVERHEAD_BYTES
+    return computeFleetBytes(state) + 2 * stagedBytes + rowCount * BATTERY_OVERHEAD_BYTES
             <= MAX_FLEET_BYTES
         ? Optional.empty()
         : Optional.of(
-            "the fleet and the first "
+            "the fleet, its former ratings and the first "
                 + rowCount
                 + " rows could take more than "
                 + MAX_FLEET_BYTES

@@ -1,5 +1,8 @@
 package com.rubicell.dispatch.fleet;
 
+import com.rubicell.protocol.RecordCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment.FormerRating;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.dispatch.BatteryRating;
@@ -12,6 +15,9 @@ import java.util.function.IntFunction;
 
 /** The power ratings and hubs that batteries had earlier in the correction horizon. */
 public final class RatingHistory {
+  /** Keeps one battery's enrolment below 1 MB. It allows 11 changes a day. */
+  public static final int MAX_CHANGE_COUNT = 10_000;
+
   /**
    * The ratings that one entry, journaled in {@code second}, replaced.
    *
@@ -33,7 +39,9 @@ public final class RatingHistory {
 
   private final List<LinkedChange> changes = new ArrayList<>();
   private long[] newestLinkByBattery = new long[0];
+  private int[] changeCountByBattery = new int[0];
   private int firstChangeNumber = 1;
+  private long byteCount;
 
   public RatingHistory(List<Change> snapshot) {
     snapshot.forEach(this::addChange);
@@ -43,34 +51,61 @@ public final class RatingHistory {
     return changes.stream().map(LinkedChange::change).toList();
   }
 
+  public long getSnapshotBytes() {
+    return byteCount;
+  }
+
+  public int countChanges(int batteryIndex) {
+    return batteryIndex < changeCountByBattery.length ? changeCountByBattery[batteryIndex] : 0;
+  }
+
+  /** Returns whether a change is recorded. No reading is judged by the capacity. */
+  public static boolean isRecorded(BatteryRating former, BatteryRating next) {
+    return former.maxChargeWatts() != next.maxChargeWatts()
+        || former.maxDischargeWatts() != next.maxDischargeWatts()
+        || !former.hubId().equals(next.hubId());
+  }
+
   /** Records the present ratings of batteries that an entry at {@code timeMillis} changes. */
   public void recordChange(
       long timeMillis, RatingChange entry, IntFunction<BatteryRating> ratings) {
-    int[] batteryIndexes = entry.batteryIndexes();
-    int rowCount = batteryIndexes.length;
+    var batteryIndexes = new IntArrayList();
+    List<BatteryRating> formerRatings = new ArrayList<>();
     List<String> hubIds = new ArrayList<>();
-    for (int row = 0; row < rowCount; row++) {
-      String hubId = ratings.apply(batteryIndexes[row]).hubId();
-      hubIds.add(hubId.equals(entry.ratings().get(row).hubId()) ? "" : hubId);
+    for (int row = 0; row < entry.batteryIndexes().length; row++) {
+      BatteryRating former = ratings.apply(entry.batteryIndexes()[row]);
+      BatteryRating next = entry.ratings().get(row);
+      if (isRecorded(former, next)) {
+        batteryIndexes.add(entry.batteryIndexes()[row]);
+        formerRatings.add(former);
+        hubIds.add(former.hubId().equals(next.hubId()) ? "" : former.hubId());
+      }
     }
-    var change =
-        new Change(
-            timeMillis / 1000,
-            batteryIndexes,
-            new int[rowCount],
-            new int[rowCount],
-            hubIds.stream().allMatch(String::isEmpty) ? List.of() : hubIds);
-    for (int row = 0; row < rowCount; row++) {
-      BatteryRating rating = ratings.apply(batteryIndexes[row]);
-      change.maxChargeWatts()[row] = rating.maxChargeWatts();
-      change.maxDischargeWatts()[row] = rating.maxDischargeWatts();
+    if (!batteryIndexes.isEmpty()) {
+      addChange(
+          new Change(
+              timeMillis / 1000,
+              batteryIndexes.toIntArray(),
+              formerRatings.stream().mapToInt(BatteryRating::maxChargeWatts).toArray(),
+              formerRatings.stream().mapToInt(BatteryRating::maxDischargeWatts).toArray(),
+              hubIds.stream().allMatch(String::isEmpty) ? List.of() : hubIds));
     }
-    addChange(change);
-    while (changes.getFirst().change().second()
-        < change.second() - EnrolmentView.CORRECTION_HORIZON_SECONDS) {
-      changes.removeFirst();
-      firstChangeNumber++;
+  }
+
+  /** Removes the oldest change if it precedes the correction horizon, and returns whether it did. */
+  public boolean removeExpiredChange(long timeMillis) {
+    if (changes.isEmpty()
+        || changes.getFirst().change().second()
+            >= timeMillis / 1000 - EnrolmentView.CORRECTION_HORIZON_SECONDS) {
+      return false;
     }
+    Change change = changes.removeFirst().change();
+    firstChangeNumber++;
+    byteCount -= RecordCodec.of(Change.class).computeSize(change);
+    for (int batteryIndex : change.batteryIndexes()) {
+      changeCountByBattery[batteryIndex]--;
+    }
+    return true;
   }
 
   /** Returns a battery's former ratings, newest first. */
@@ -98,9 +133,12 @@ public final class RatingHistory {
     for (int row = 0; row < previousLinks.length; row++) {
       int batteryIndex = change.batteryIndexes()[row];
       newestLinkByBattery = LongArrays.grow(newestLinkByBattery, batteryIndex + 1);
+      changeCountByBattery = IntArrays.grow(changeCountByBattery, batteryIndex + 1);
+      changeCountByBattery[batteryIndex]++;
       previousLinks[row] = newestLinkByBattery[batteryIndex];
       newestLinkByBattery[batteryIndex] = (number << Integer.SIZE) | row;
     }
     changes.add(new LinkedChange(change, previousLinks));
+    byteCount += RecordCodec.of(Change.class).computeSize(change);
   }
 }

@@ -85,12 +85,14 @@ final class BatteryLookupClient {
   }
 
   private void handleResponse(BatteryLookupResponse response) {
-    if (response.requestId() != requestId || response.appliedIndex() < fleetChangeIndex) {
+    if (inFlight.isEmpty() || response.requestId() != requestId || response.appliedIndex() < fleetChangeIndex) {
       return;
     }
-    for (int i = 0; i < inFlight.size(); i++) {
+    int answeredCount = response.enrolments().size();
+    for (int i = 0; i < answeredCount; i++) {
       inFlight.get(i).callback().accept(response.enrolments().get(i));
     }
+    inFlight.subList(answeredCount, inFlight.size()).reversed().forEach(queue::addFirst);
     inFlight.clear();
     if (queue.size() >= MAX_BATCH_SIZE) {
       sendRequest();

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class FeedState {
   private static final int MAX_FLEET_CHANGE_COUNT = 256;
 
-  /** Bounds an update to a few megabytes. A gateway drops the sessions of further batteries. */
-  private static final int MAX_ENROLMENT_COUNT = 50_000;
+  /**
+   * An update has no further enrolment after this many bytes, which is 50,000 without a hub or
+   * former ratings. A gateway drops the sessions of the other changed batteries.
+   */
+  private static final int MAX_ENROLMENT_BYTES = 3_000_000;
 
   private record BatteryChange(long index, int[] batteryIndexes, boolean isDeparture) {}
 
@@ -147,15 +152,26 @@ public final class FeedState {
   }
 
   private List<BatteryEnrolment> listEnrolments(long afterIndex, DeliveryHost host) {
-    return Stream.concat(
-            Arrays.stream(listChangedBatteries(afterIndex, change -> !change.isDeparture()))
-                .mapToObj(host::getEnrolment),
-            Arrays.stream(listChangedBatteries(afterIndex, BatteryChange::isDeparture))
-                .mapToObj(host::getEnrolment)
-                .filter(enrolment -> !enrolment.isRetired()))
-        .distinct()
-        .limit(MAX_ENROLMENT_COUNT)
-        .toList();
+    int[] remainingIndexes = listChangedBatteries(afterIndex, change -> !change.isDeparture());
+    int[] batteryIndexes =
+        IntStream.concat(
+                Arrays.stream(remainingIndexes),
+                Arrays.stream(listChangedBatteries(afterIndex, BatteryChange::isDeparture)))
+            .toArray();
+    var visitedIndexes = new BitSet();
+    List<BatteryEnrolment> enrolments = new ArrayList<>();
+    long byteCount = 0;
+    for (int i = 0; i < batteryIndexes.length && byteCount < MAX_ENROLMENT_BYTES; i++) {
+      if (!visitedIndexes.get(batteryIndexes[i])) {
+        visitedIndexes.set(batteryIndexes[i]);
+        BatteryEnrolment enrolment = host.getEnrolment(batteryIndexes[i]);
+        if (i < remainingIndexes.length || !enrolment.isRetired()) {
+          enrolments.add(enrolment);
+          byteCount += enrolment.estimateBytes();
+        }
+      }
+    }
+    return enrolments;
   }
 
   private int[] listChangedBatteries(long afterIndex, Predicate<BatteryChange> filter) {

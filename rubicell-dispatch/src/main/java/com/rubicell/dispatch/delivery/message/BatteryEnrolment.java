@@ -31,6 +31,9 @@ public record BatteryEnrolment(
     implements ReadingEnrolment {
   public static final long NOT_RETIRED = Long.MAX_VALUE;
 
+  private static final int FIXED_BYTES = 60;
+  private static final int FORMER_RATING_BYTES = 20;
+
   /**
    * A rating that was replaced during {@code lastSecond}. {@code hubId} is the hub that the battery
    * then left, or empty.
@@ -42,6 +45,15 @@ public record BatteryEnrolment(
   public BatteryEnrolment {
     hubId = hubId.intern();
     formerRatings = List.copyOf(formerRatings);
+  }
+
+  /** Returns an upper bound of the encoded size. It grows with each former rating. */
+  public long estimateBytes() {
+    long byteCount = FIXED_BYTES + hubId.length();
+    for (FormerRating former : formerRatings) {
+      byteCount += FORMER_RATING_BYTES + former.hubId().length();
+    }
+    return byteCount;
   }
 
   /** Returns the greatest import or export rating that was in force during {@code second}. */

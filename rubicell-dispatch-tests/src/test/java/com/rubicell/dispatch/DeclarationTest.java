@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.Declarations;
 import com.rubicell.dispatch.request.DispatchEvent.DeclarationsChanged;
+import com.rubicell.dispatch.request.DispatchMessages.DispatchAnswer;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.Span;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +46,35 @@ class DeclarationTest {
           cluster.runQuery(query, DispatchReply.FleetStatus.class).regions().getFirst();
       assertEquals(offer.exportCapacityWatts(), north.exportLimitWatts()[i], "interval " + i);
       assertEquals(offer.importCapacityWatts(), north.importLimitWatts()[i], "interval " + i);
+    }
+  }
+
+  @Test
+  void pacesTheCopiesOfOneAnswerByTheirBytes() {
+    fetchNorth();
+    // A repeated id makes each answer 3 MB, as 1,000 regions would.
+    var query = new DispatchRequest.GetDeclarations(Collections.nCopies(1_000, "north"));
+    List<Long> sentMillis = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof DispatchAnswer(_, Declarations _)) {
+                sentMillis.add(fixture.getNowMillis());
+              }
+              return true;
+            });
+    List<Optional<Declarations>> answers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      cluster.client.sendQuery(query, Declarations.class, answers::add);
+    }
+
+    cluster.runForMillis(1_500);
+
+    assertEquals(12, answers.stream().filter(Optional::isPresent).count());
+    for (int i = 3; i < sentMillis.size(); i++) {
+      assertTrue(sentMillis.get(i) - sentMillis.get(i - 3) >= 50, sentMillis::toString);
     }
   }
 

@@ -9,6 +9,7 @@ import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.dispatch.request.RestrictionsAdded;
 import com.rubicell.gateway.delivery.GatewayDelivery;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.CancellationRequest;
@@ -16,6 +17,8 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -81,6 +84,30 @@ class FullDiskTest {
     fixture.runForMillis(1_500);
 
     assertRefused(RefusalReason.OUT_OF_ORDER, fixture.submitRequest(export));
+  }
+
+  @Test
+  void takesARestrictionWhileBatteriesRun() {
+    fixture.requireAccepted(fixture.createRequest("export", 50_000, "north"));
+    fillDisks(400_000);
+    var optOut =
+        new Restriction(
+            "away",
+            "",
+            List.of("north-0"),
+            Optional.empty(),
+            fixture.simulation.getTimeMillis() + 3_600_000,
+            Optional.of(0),
+            Optional.of(0),
+            Optional.empty());
+
+    assertInstanceOf(
+        RestrictionsAdded.class,
+        fixture.appendEntry(new RestrictionAddition("administrator:test", List.of(optOut))));
+    fixture.runForMillis(500);
+
+    assertEquals(0, fixture.sumPowerWatts("north-0"));
+    assertEquals(45_000, fixture.sumPowerWatts("north"));
   }
 
   @Test

@@ -1,18 +1,18 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.fleet.RatingHistory;
-import com.rubicell.metering.EnrolmentView;
-import com.rubicell.model.dispatch.Enrolment;
-import com.rubicell.model.dispatch.BatteryRating;
-import com.rubicell.model.dispatch.RatingChange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.consensus.JournalReplica;
+import com.rubicell.dispatch.fleet.RatingHistory;
 import com.rubicell.dispatch.query.EventChunk;
 import com.rubicell.dispatch.request.DispatchEvent;
+import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.reading.ReadingBatch;

@@ -37,6 +37,9 @@ final class CallPreconditions {
   /** Batteries that share a bucket can only cause a needless resend. */
   private static final int BUCKET_COUNT = 1 << 14;
 
+  /** As {@link #BUCKET_COUNT}, for restriction ids, of which a leadership sees any number. */
+  private static final int RESTRICTION_BUCKET_COUNT = 1 << 17;
+
   private static final String PARTS_SUBJECT = "restrictions in parts";
   private static final String IDS_SUBJECT = "restrictions by id";
 
@@ -120,10 +123,16 @@ final class CallPreconditions {
       case DispatchRequest.ImportMarketValues values ->
           List.of(ImportPlan.describeSubject(values.proposal()));
       case Append(RestrictionAddition addition) ->
-          addition.restrictions().stream().map(Restriction::restrictionId).toList();
-      case Append(RestrictionEnd end) -> end.restrictionIds();
+          listRestrictionBuckets(addition.restrictions().stream().map(Restriction::restrictionId));
+      case Append(RestrictionEnd end) -> listRestrictionBuckets(end.restrictionIds().stream());
       case Append(RestrictionParts _) -> List.of(PARTS_SUBJECT);
       default -> List.of();
     };
+  }
+
+  private static List<String> listRestrictionBuckets(Stream<String> restrictionIds) {
+    return restrictionIds
+        .map(id -> "restriction bucket " + Math.floorMod(id.hashCode(), RESTRICTION_BUCKET_COUNT))
+        .toList();
   }
 }

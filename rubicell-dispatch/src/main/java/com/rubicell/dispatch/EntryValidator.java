@@ -1,7 +1,7 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.fleet.RatingHistory;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.RatingHistory;
 import com.rubicell.dispatch.fleet.StagedImport;
 import com.rubicell.dispatch.fleet.ZoneValidator;
 import com.rubicell.dispatch.request.DispatchReply.BatteryError;
@@ -105,8 +105,7 @@ public final class EntryValidator {
                   + " batteries",
               List.of()));
     }
-    return SizeLimits.findImportExcess(state, part)
-        .map(detail -> new Rejected(detail, List.of()));
+    return SizeLimits.findImportExcess(state, part).map(detail -> new Rejected(detail, List.of()));
   }
 
   private static Optional<String> findHistoryExcess(DispatchState state, FleetImportPart.Row row) {

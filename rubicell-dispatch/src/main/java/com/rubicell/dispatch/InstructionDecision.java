@@ -287,6 +287,12 @@ final class InstructionDecision {
             points.offsetsMillis(),
             points.watts(),
             splits);
+    Optional<String> violation = instruction.findViolation();
+    if (violation.isPresent()) {
+      return createRefusal(
+          RefusalReason.INSUFFICIENT_CAPACITY,
+          "the leader found no split that settlement would accept: " + violation.get());
+    }
     if (!hasSpanRule) {
       return instruction;
     }

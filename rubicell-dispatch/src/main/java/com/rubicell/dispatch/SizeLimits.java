@@ -1,8 +1,6 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.consensus.JournalReplica;
-import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.dispatch.fleet.ImportLedger;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RegionSplit;

@@ -1,13 +1,13 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.protocol.RecordCodec;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment.FormerRating;
 import com.rubicell.metering.EnrolmentView;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.RatingChange;
+import com.rubicell.protocol.RecordCodec;
 import com.rubicell.protocol.Since;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +92,9 @@ public final class RatingHistory {
     }
   }
 
-  /** Removes the oldest change if it precedes the correction horizon, and returns whether it did. */
+  /**
+   * Removes the oldest change if it precedes the correction horizon, and returns whether it did.
+   */
   public boolean removeExpiredChange(long timeMillis) {
     if (changes.isEmpty()
         || changes.getFirst().change().second()

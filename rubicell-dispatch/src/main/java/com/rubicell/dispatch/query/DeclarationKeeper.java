@@ -198,6 +198,9 @@ final class DeclarationKeeper {
 
   private void startJobs() {
     for (Waiter waiter : waiters) {
+      if (runningCount == MAX_THREAD_COUNT) {
+        break;
+      }
       // The oldest come first, so that regions which keep changing starve no others.
       waiter.regionIndexes().stream()
           .filter(i -> getRegion(i).job == null)

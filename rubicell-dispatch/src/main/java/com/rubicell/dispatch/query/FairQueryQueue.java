@@ -32,7 +32,7 @@ final class FairQueryQueue {
   /** Answers a query, and returns its cost. */
   @FunctionalInterface
   interface QueryHandler {
-    long answerQuery(Query query, List<Consumer<DispatchReply>> responders);
+    long answerQuery(Query query, List<Waiter> waiters);
   }
 
   private static final class CallerQueue {
@@ -72,15 +72,22 @@ final class FairQueryQueue {
     }
     Query query = next.get().waiters.getFirst().query();
     virtualTime = next.get().virtualTime;
-    next.get().virtualTime += handler.answerQuery(query, removeResponders(query));
+    next.get().virtualTime += handler.answerQuery(query, removeWaiters(query));
   }
 
-  private List<Consumer<DispatchReply>> removeResponders(Query query) {
-    List<Consumer<DispatchReply>> responders = new ArrayList<>();
+  /** Returns each caller's first waiter for {@code query}, then each one's second, and so on. */
+  private List<Waiter> removeWaiters(Query query) {
+    List<List<Waiter>> waitersByRank = new ArrayList<>();
     for (CallerQueue queue : queuesByCaller.values()) {
-      queue.waiters.removeIf(
-          waiter -> waiter.query().equals(query) && responders.add(waiter.responder()));
+      List<Waiter> matches = new ArrayList<>();
+      queue.waiters.removeIf(waiter -> waiter.query().equals(query) && matches.add(waiter));
+      for (int rank = 0; rank < matches.size(); rank++) {
+        if (rank == waitersByRank.size()) {
+          waitersByRank.add(new ArrayList<>());
+        }
+        waitersByRank.get(rank).add(matches.get(rank));
+      }
     }
-    return responders;
+    return waitersByRank.stream().flatMap(List::stream).toList();
   }
 }

@@ -78,6 +78,7 @@ public final class QueryProcessor {
   private final TelemetrySampler sampler;
   private final DeclarationKeeper declarations;
   private final AcknowledgementTimings timings;
+  private final ReplySender replies;
 
   private final PacedQueue generalQueries = new PacedQueue();
 
@@ -102,22 +103,26 @@ public final class QueryProcessor {
       isPausing = false;
       queue.serveNextQuery(
           log.getTimeMillis(),
-          (query, responders) -> {
+          (query, waiters) -> {
             isPausing = true;
             if (startProjection(
-                query, (reply, stepCount) -> answerQuery(reply, stepCount, responders))) {
+                query, (reply, stepCount) -> answerQuery(reply, stepCount, waiters))) {
               return (query instanceof DispatchRequest.GetSchedule ? 1 : state.getRegionCount())
                   * 50L
                   * PAUSE_NANOS_PER_ROW;
             }
-            return answerQuery(createReply(query), 0, responders);
+            long stepCount =
+                query instanceof DispatchRequest.ListRestrictions listing
+                    ? RestrictionQueries.countMatches(state, listing)
+                    : 0;
+            return answerQuery(createReply(query), stepCount, waiters);
           });
     }
 
     /** Returns the length of the pause that follows. */
     private long answerQuery(
-        DispatchReply reply, long projectionStepCount, List<Consumer<DispatchReply>> responders) {
-      awaitBarriers(reply, () -> responders.forEach(responder -> responder.accept(reply)));
+        DispatchReply reply, long projectionStepCount, List<FairQueryQueue.Waiter> waiters) {
+      awaitBarriers(reply, () -> replies.sendReply(reply, waiters));
       long pauseNanos =
           computePauseNanos(reply) + projectionStepCount * PAUSE_NANOS_PER_PROJECTION_STEP;
       log.schedule(pauseNanos, this::answerNextQuery);
@@ -140,6 +145,7 @@ public final class QueryProcessor {
     this.state = state;
     this.delivery = delivery;
     this.seals = seals;
+    replies = new ReplySender(log);
     sampler = new TelemetrySampler(log, state, delivery);
     declarations = new DeclarationKeeper(log, state, conditions);
   }

@@ -12,6 +12,7 @@ import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.RefusalReason;
+import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -301,13 +302,15 @@ public final class DispatchClient {
 
   /**
    * Returns false for what a full or overloaded journal must still take: reads, ceases and
-   * cancellations, revocations, and each step towards archiving, which frees the disk. No switch
-   * has a default branch, so that each new request and entry type must be classified.
+   * cancellations, new restrictions, revocations, and each step towards archiving, which frees the
+   * disk. No switch has a default branch, so that each new request and entry type must be
+   * classified.
    */
   public static boolean needsAdmission(DispatchRequest request) {
     return switch (request) {
       case DispatchRequest.Query _ -> false;
       case DispatchRequest.Submit submission -> !submission.isStop();
+      case DispatchRequest.Append(RestrictionParts parts) -> parts.isEnd();
       case DispatchRequest.Append append ->
           needsAdmission(DispatchEntryType.findByNumber(append.entry().getType()).orElseThrow());
       case DispatchRequest.ChangeBatteries _,
@@ -322,6 +325,7 @@ public final class DispatchClient {
       case ARCHIVE_PROGRESS,
           STATEMENT_DIGEST,
           KEY_ANNOUNCEMENT,
+          RESTRICTION_ADDITION,
           REVOCATION,
           IDENTITY_REVOCATION,
           SIGNING_KEY_RETIREMENT ->
@@ -378,7 +382,6 @@ public final class DispatchClient {
           FLEET_IMPORT_PART_WITH_ZONES,
           ZONE_CHANGE,
           HOUSEHOLD_CHANGE,
-          RESTRICTION_ADDITION,
           RESTRICTION_END,
           RESTRICTION_PARTS,
           ZONE_SHARES,

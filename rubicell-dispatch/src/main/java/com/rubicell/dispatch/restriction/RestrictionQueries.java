@@ -43,39 +43,47 @@ public final class RestrictionQueries {
         timeMillis, page, candidates.hasNext() ? Optional.of(lastId) : Optional.empty());
   }
 
-  private static Stream<StoredRestriction> streamCandidates(
-      DispatchState state, ListRestrictions query, long timeMillis) {
+  /** Counts the restrictions among which a filtered page is selected. */
+  public static long countMatches(DispatchState state, ListRestrictions query) {
+    return streamMatches(state, query).count();
+  }
+
+  private static Stream<StoredRestriction> streamMatches(
+      DispatchState state, ListRestrictions query) {
     RestrictionLedger ledger = state.getRestrictions();
     Fleet fleet = state.getFleet();
     String value = query.filterValue();
-    Stream<StoredRestriction> matches =
-        switch (query.filter()) {
-          case NONE -> Stream.empty();
-          case RESTRICTION_ID -> ledger.findRestriction(value).stream();
-          case ZONE_ID -> ledger.getIndex().getZoneNodes(value).stream().map(node -> node.stored);
-          case BATTERY_ID -> {
-            int index = fleet.findBatteryIndex(value);
-            yield index < 0
-                ? Stream.empty()
-                : Stream.concat(
-                        ledger.getIndex().getBatteryNodes(index).stream(),
-                        ledger.getIndex().getZoneNodes(fleet.getZones().getZoneId(index)).stream())
-                    .distinct()
-                    .map(node -> node.stored);
-          }
-          case REGION_ID -> {
-            int index = fleet.findRegionIndex(value);
-            yield index < 0
-                ? Stream.empty()
-                : ledger.getIndex().streamRegionNodes(index).map(node -> node.stored);
-          }
-        };
+    return switch (query.filter()) {
+      case NONE -> Stream.empty();
+      case RESTRICTION_ID -> ledger.findRestriction(value).stream();
+      case ZONE_ID -> ledger.getIndex().getZoneNodes(value).stream().map(node -> node.stored);
+      case BATTERY_ID -> {
+        int index = fleet.findBatteryIndex(value);
+        yield index < 0
+            ? Stream.empty()
+            : Stream.concat(
+                    ledger.getIndex().getBatteryNodes(index).stream(),
+                    ledger.getIndex().getZoneNodes(fleet.getZones().getZoneId(index)).stream())
+                .distinct()
+                .map(node -> node.stored);
+      }
+      case REGION_ID -> {
+        int index = fleet.findRegionIndex(value);
+        yield index < 0
+            ? Stream.empty()
+            : ledger.getIndex().streamRegionNodes(index).map(node -> node.stored);
+      }
+    };
+  }
+
+  private static Stream<StoredRestriction> streamCandidates(
+      DispatchState state, ListRestrictions query, long timeMillis) {
     if (query.filter() == ListRestrictions.Filter.NONE) {
-      return ledger.streamRestrictions(query.afterId());
+      return state.getRestrictions().streamRestrictions(query.afterId());
     }
     // One more than a page shows whether another follows. Sorting all would cost far more.
     var firstById = new TreeMap<String, StoredRestriction>();
-    matches
+    streamMatches(state, query)
         .filter(stored -> isListed(query, stored, timeMillis))
         .filter(stored -> stored.getId().compareTo(query.afterId()) > 0)
         .forEach(

@@ -85,7 +85,9 @@ final class BatteryLookupClient {
   }
 
   private void handleResponse(BatteryLookupResponse response) {
-    if (inFlight.isEmpty() || response.requestId() != requestId || response.appliedIndex() < fleetChangeIndex) {
+    if (inFlight.isEmpty()
+        || response.requestId() != requestId
+        || response.appliedIndex() < fleetChangeIndex) {
       return;
     }
     int answeredCount = response.enrolments().size();

@@ -1,6 +1,7 @@
 package com.rubicell.model.dispatch;
 
 import com.rubicell.protocol.Digest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -62,6 +63,29 @@ public record Instruction(
 
   public int[] getRegionIndexes() {
     return regions.stream().mapToInt(RegionSplit::regionIndex).toArray();
+  }
+
+  /**
+   * Describes the first rule for its splits and their sums that it breaks. A replay refuses such an
+   * entry, and every statement from it on.
+   */
+  public Optional<String> findViolation() {
+    long[] sums = new long[totalWatts.length];
+    for (RegionSplit split : regions) {
+      Optional<String> violation = split.findViolation();
+      if (violation.isPresent()) {
+        return violation;
+      }
+      Arrays.setAll(sums, point -> Math.addExact(sums[point], split.levelWatts()[point]));
+    }
+    return Arrays.equals(sums, totalWatts)
+        ? Optional.empty()
+        : Optional.of(
+            "the levels of the regions sum to "
+                + Arrays.toString(sums)
+                + " W, but the instruction states "
+                + Arrays.toString(totalWatts)
+                + " W");
   }
 
   /** Returns the span in each region at acceptance. */

@@ -163,22 +163,17 @@ final class DispatchReplay {
   }
 
   private static Instruction checkInstructionSums(Instruction instruction) {
-    long[] totalWatts = new long[instruction.totalWatts().length];
+    Optional<String> violation = instruction.findViolation();
+    if (violation.isPresent()) {
+      throw new IllegalArgumentException(violation.get());
+    }
     var regions = new ArrayList<RegionSplit>();
     for (RegionSplit split : instruction.regions()) {
       long[] levelWatts = split.levelWatts();
-      split
-          .findViolation()
-          .ifPresent(
-              violation -> {
-                throw new IllegalArgumentException(violation);
-              });
-      Arrays.setAll(totalWatts, point -> Math.addExact(totalWatts[point], levelWatts[point]));
       regions.add(
           new RegionSplit(
               split.regionIndex(), levelWatts, new byte[levelWatts.length], List.of(NO_BYTES)));
     }
-    checkTotals(totalWatts, instruction.totalWatts());
     return new Instruction(
         instruction.instructionId(),
         instruction.caller(),
@@ -189,19 +184,8 @@ final class DispatchReplay {
         instruction.requestedStartMillis(),
         instruction.startMillis(),
         instruction.pointOffsetsMillis(),
-        totalWatts,
+        instruction.totalWatts(),
         regions);
-  }
-
-  private static void checkTotals(long[] sums, long[] expectedSums) {
-    if (!Arrays.equals(sums, expectedSums)) {
-      throw new IllegalArgumentException(
-          String.format(
-              Locale.ROOT,
-              "the levels of the regions sum to %s W, but the instruction states %s W",
-              Arrays.toString(sums),
-              Arrays.toString(expectedSums)));
-    }
   }
 
   private void applyEntry(Entry entry, DispatchEntry payload) {

@@ -49,9 +49,9 @@ public record BatteryEnrolment(
 
   /** Returns an upper bound of the encoded size. It grows with each former rating. */
   public long estimateBytes() {
-    long byteCount = FIXED_BYTES + hubId.length();
+    long byteCount = (long) FIXED_BYTES + hubId.length();
     for (FormerRating former : formerRatings) {
-      byteCount += FORMER_RATING_BYTES + former.hubId().length();
+      byteCount += (long) FORMER_RATING_BYTES + former.hubId().length();
     }
     return byteCount;
   }

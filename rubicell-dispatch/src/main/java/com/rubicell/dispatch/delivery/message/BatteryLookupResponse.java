@@ -6,7 +6,10 @@ import com.rubicell.protocol.MessageId;
 import java.util.List;
 import java.util.Optional;
 
-/** The enrolments as of {@code appliedIndex}, in the order of the request. If they are large, it has only the first ones, and the gateway requests the others again. */
+/**
+ * The enrolments as of {@code appliedIndex}, in the order of the request. If they are large, it has
+ * only the first ones, and the gateway requests the others again.
+ */
 @MessageId(252)
 public record BatteryLookupResponse(
     long requestId, long appliedIndex, List<Optional<BatteryEnrolment>> enrolments)

@@ -286,6 +286,10 @@ final class DeviceConnection extends MqttConnection implements OverloadControlle
     return false;
   }
 
+  void postponeSubscriptionTimeout() {
+    subscriberSeenMillis = inputMillis;
+  }
+
   void checkTimers(long nowMillis) {
     if (System.currentTimeMillis() / 1000 >= certificateExpirySecond) {
       checkCertificate();

@@ -56,6 +56,12 @@ final class ReadingSubmitter implements UploadListener {
    */
   private static final int BATCHING_DELAY_MILLIS = 2200;
 
+  /**
+   * A report of this age from a device that has not subscribed was queued during an outage. MQTT.js
+   * sends those one at a time before it subscribes, so they must not wait for the live uploads.
+   */
+  private static final int QUEUED_AGE_SECONDS = 3;
+
   /** The answer then precedes the 6 s after which a client changes gateway. */
   private static final int HOLD_TIMEOUT_MILLIS = 5000;
 
@@ -138,9 +144,16 @@ final class ReadingSubmitter implements UploadListener {
         createMessageKey(getSource().id, packetId)
             | ((oldestSecond & SECOND_MASK) << SECOND_SHIFT)
             | (isFirstTransmission ? 0 : BACKLOG_FLAG);
+    boolean isQueuedReport =
+        isLive
+            && journalSecond - oldestSecond >= QUEUED_AGE_SECONDS
+            && getSource().getDevice().findSubscriber() == null;
+    if (isQueuedReport) {
+      getSource().postponeSubscriptionTimeout();
+    }
     gateway.uploader.beginSubmission(
         token,
-        isBacklog,
+        isBacklog || isQueuedReport,
         getSource().checksReasonCodes() && !isCutOff(),
         computeLastDueSecond(isFirstTransmission));
     Device device = getSource().getDevice();

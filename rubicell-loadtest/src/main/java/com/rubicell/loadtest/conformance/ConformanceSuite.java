@@ -33,9 +33,7 @@ public final class ConformanceSuite {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ACKNOWLEDGEMENT_HOLD = Duration.ofSeconds(4);
   private static final int SHORT_LEASE_MILLIS = 2_000;
-  private static final int LONG_LEASE_MILLIS = 60_000;
   private static final int MAX_CLOCK_ERROR_MILLIS = 500;
-  private static final int ENERGY_TOLERANCE_PERCENT = 25;
 
   private interface Action {
     void runCheck() throws CheckFailure, InterruptedException;
@@ -45,12 +43,17 @@ public final class ConformanceSuite {
 
   private final ScriptedGateway gateway;
   private final int watts;
+
+  /** Covers two checks of the power, and a minute of others. */
+  private final int longLeaseMillis;
+
   private Status status = new Status(0, 0, 0, StatusExtension.NONE);
 
   /** {@code watts} is the power that the device is told to export and to import. */
   public ConformanceSuite(ScriptedGateway gateway, int watts) {
     this.gateway = gateway;
     this.watts = watts;
+    longLeaseMillis = (2 * PowerCheck.computeTimeoutSeconds(watts) + 60) * 1_000;
   }
 
   /** Passes one line for each check to {@code output}, and returns whether all passed. */
@@ -80,8 +83,8 @@ public final class ConformanceSuite {
         new Check(
             "applies a setpoint, and a repeat of it",
             () -> {
-              sendSetpoint(createSetpoint(1, 10, watts, LONG_LEASE_MILLIS), APPLIED);
-              sendSetpoint(createSetpoint(1, 10, watts, LONG_LEASE_MILLIS), APPLIED);
+              sendSetpoint(createSetpoint(1, 10, watts, longLeaseMillis), APPLIED);
+              sendSetpoint(createSetpoint(1, 10, watts, longLeaseMillis), APPLIED);
             }),
         new Check("reports export as positive joules", () -> expectReading(10, watts)),
         new Check("counts uptime in milliseconds", this::checkUptime),
@@ -92,19 +95,19 @@ public final class ConformanceSuite {
             this::checkFailoverAdvice),
         new Check(
             "discards a lower index",
-            () -> sendSetpoint(createSetpoint(1, 9, 0, LONG_LEASE_MILLIS), STALE)),
+            () -> sendSetpoint(createSetpoint(1, 9, 0, longLeaseMillis), STALE)),
         new Check(
             "discards a setpoint past apply_by_ms", () -> sendInvalidSetpoint(status.bootId(), -1)),
         new Check(
             "discards a setpoint for another boot_id",
-            () -> sendInvalidSetpoint(status.bootId() ^ 1, LONG_LEASE_MILLIS)),
+            () -> sendInvalidSetpoint(status.bootId() ^ 1, longLeaseMillis)),
         new Check("keeps its setpoint after discarding others", () -> expectReading(10, watts)),
         new Check("answers a round-trip probe", () -> sendInvalidRenewal(LeaseRenewal.PROBE_INDEX)),
         new Check(
             "imports under a renewed lease",
             () -> {
               sendSetpoint(createSetpoint(1, 20, -watts, SHORT_LEASE_MILLIS), APPLIED);
-              sendRenewal(20, LONG_LEASE_MILLIS);
+              sendRenewal(20, longLeaseMillis);
               Thread.sleep(SHORT_LEASE_MILLIS);
               expectReading(20, -watts);
             }),
@@ -123,14 +126,14 @@ public final class ConformanceSuite {
             "resumes no setpoint on a renewal or a lower index",
             () -> {
               sendInvalidRenewal(30);
-              sendSetpoint(createSetpoint(1, 20, watts, LONG_LEASE_MILLIS), STALE);
+              sendSetpoint(createSetpoint(1, 20, watts, longLeaseMillis), STALE);
               expectReading(0, 0);
             }),
         new Check(
             "orders setpoints by epoch, then index",
             () -> {
-              sendSetpoint(createSetpoint(2, 5, watts, LONG_LEASE_MILLIS), APPLIED);
-              sendSetpoint(createSetpoint(1, 40, watts, LONG_LEASE_MILLIS), STALE);
+              sendSetpoint(createSetpoint(2, 5, watts, longLeaseMillis), APPLIED);
+              sendSetpoint(createSetpoint(1, 40, watts, longLeaseMillis), STALE);
             }),
         new Check("interpolates a profile from start_ms", this::checkProfile),
         new Check("resends a reading that was rejected with 0x97", this::checkRejectedReading),
@@ -141,7 +144,7 @@ public final class ConformanceSuite {
         new Check(
             "goes idle at the end of the profile",
             () -> {
-              MutableSetpoint setpoint = createSetpoint(2, 7, watts, LONG_LEASE_MILLIS);
+              MutableSetpoint setpoint = createSetpoint(2, 7, watts, longLeaseMillis);
               setpoint.setPoint(1, SHORT_LEASE_MILLIS, watts);
               checkIdleAfter(setpoint);
             }));
@@ -173,21 +176,21 @@ public final class ConformanceSuite {
       return;
     }
     sendInvalidContinuation(20, 21);
-    MutableSetpoint ramp = createSetpoint(1, 22, watts, LONG_LEASE_MILLIS);
-    ramp.setPoint(1, LONG_LEASE_MILLIS, 0);
+    MutableSetpoint ramp = createSetpoint(1, 22, watts, longLeaseMillis);
+    ramp.setPoint(1, longLeaseMillis, 0);
     sendSetpoint(ramp, APPLIED);
     sendInvalidContinuation(22, 23);
-    sendSetpoint(createSetpoint(1, 24, watts, LONG_LEASE_MILLIS), APPLIED);
+    sendSetpoint(createSetpoint(1, 24, watts, longLeaseMillis), APPLIED);
     sendInvalidContinuation(22, 25);
     sendInvalidContinuation(24, 23);
     sendContinuation(24, 26);
     expectReading(26, watts);
-    sendSetpoint(createSetpoint(1, 25, 0, LONG_LEASE_MILLIS), STALE);
+    sendSetpoint(createSetpoint(1, 25, 0, longLeaseMillis), STALE);
   }
 
   /** Returns the continuation's {@code hold_until_ms}. */
   private long sendContinuation(long index, long nextIndex) {
-    long endMillis = estimateUptimeMillis() + LONG_LEASE_MILLIS;
+    long endMillis = estimateUptimeMillis() + longLeaseMillis;
     var continuation =
         new Continuation(
             new LeaseRenewal(status.bootId(), 1, index, endMillis),
@@ -215,7 +218,7 @@ public final class ConformanceSuite {
   /** The present is the middle of a two-hour ramp from 0 W to twice the test power. */
   private void checkProfile() throws CheckFailure, InterruptedException {
     int hourMillis = 3_600_000;
-    MutableSetpoint setpoint = createSetpoint(2, 6, 0, LONG_LEASE_MILLIS);
+    MutableSetpoint setpoint = createSetpoint(2, 6, 0, longLeaseMillis);
     setpoint.setTimes(
         status.bootId(),
         estimateUptimeMillis() - hourMillis,
@@ -282,30 +285,43 @@ public final class ConformanceSuite {
     sendSetpoint(setpoint, APPLIED);
     output.accept("Restart the device now.");
     waitForSession();
-    sendInvalidSetpoint(setpoint.bootId(), LONG_LEASE_MILLIS);
+    sendInvalidSetpoint(setpoint.bootId(), longLeaseMillis);
     expectReading(0, 0);
   }
 
   /** An idle battery may serve its home, so only a followed setpoint determines the energy. */
-  private void expectReading(long instructionIndex, int expectedJoules)
+  private void expectReading(long instructionIndex, int expectedWatts)
       throws CheckFailure, InterruptedException {
     Reading reading = waitForNewReading();
-    long errorPercent = Math.abs((long) reading.energyJoules() - expectedJoules) * 100 / watts;
-    if (reading.instructionIndex() != instructionIndex
-        || (instructionIndex != 0 && errorPercent > ENERGY_TOLERANCE_PERCENT)) {
+    requireInstruction(reading, instructionIndex);
+    if (instructionIndex == 0) {
+      return;
+    }
+    var check = new PowerCheck(expectedWatts);
+    while (!check.addReading(reading.energyJoules())) {
+      if (check.hasFailed()) {
+        throw new CheckFailure(
+            "expected a mean of " + expectedWatts + " J a second, but the last was " + reading);
+      }
+      reading = waitForReading(reading.second() + 1);
+      requireInstruction(reading, instructionIndex);
+    }
+  }
+
+  private static void requireInstruction(Reading reading, long instructionIndex)
+      throws CheckFailure {
+    if (reading.instructionIndex() != instructionIndex) {
       throw new CheckFailure(
-          "expected instruction_index "
-              + instructionIndex
-              + " and "
-              + expectedJoules
-              + " J, but got "
-              + reading);
+          "expected instruction_index " + instructionIndex + ", but got " + reading);
     }
   }
 
   /** Waits for the reading of a second that starts after this call. */
   private Reading waitForNewReading() throws CheckFailure, InterruptedException {
-    long second = (System.currentTimeMillis() + MAX_CLOCK_ERROR_MILLIS) / 1_000 + 1;
+    return waitForReading((System.currentTimeMillis() + MAX_CLOCK_ERROR_MILLIS) / 1_000 + 1);
+  }
+
+  private Reading waitForReading(long second) throws CheckFailure, InterruptedException {
     return gateway.waitForEvent(
         "a reading for second " + second,
         ANSWER_TIMEOUT,
@@ -323,13 +339,13 @@ public final class ConformanceSuite {
         uptimeMillis + SHORT_LEASE_MILLIS,
         uptimeMillis + leaseMillis);
     setpoint.setPoint(0, 0, powerWatts);
-    setpoint.setPoint(1, Math.max(leaseMillis, LONG_LEASE_MILLIS), powerWatts);
+    setpoint.setPoint(1, Math.max(leaseMillis, longLeaseMillis), powerWatts);
     return setpoint;
   }
 
   private void sendInvalidSetpoint(long bootId, int applyWithinMillis)
       throws CheckFailure, InterruptedException {
-    MutableSetpoint setpoint = createSetpoint(9, 99, 0, LONG_LEASE_MILLIS);
+    MutableSetpoint setpoint = createSetpoint(9, 99, 0, longLeaseMillis);
     long uptimeMillis = setpoint.startUptimeMillis();
     setpoint.setTimes(
         bootId,
@@ -360,7 +376,7 @@ public final class ConformanceSuite {
         new Confirmation(
             status.bootId(),
             index,
-            sendRenewal(index, LONG_LEASE_MILLIS).holdUntilUptimeMillis(),
+            sendRenewal(index, longLeaseMillis).holdUntilUptimeMillis(),
             EXPIRED));
   }
 

@@ -77,6 +77,7 @@ final class FloodControl {
   private final Map<String, CountedCopy> countedCopyById = new LinkedHashMap<>();
 
   private int floodCount;
+  private long version;
   private long pauseNanos;
 
   /** The start of the first decision that {@link #pauseNanos} includes. */
@@ -119,6 +120,7 @@ final class FloodControl {
     if (!backlog.isFlood && backlog.weight > MAX_BACKLOG_WEIGHT) {
       backlog.isFlood = true;
       floodCount++;
+      version++;
       checkFlood(source, backlog);
     } else if (!backlog.isFlood && backlog.itemCount == 0) {
       backlogBySource.remove(source);
@@ -133,10 +135,16 @@ final class FloodControl {
     }
     backlog.isFlood = false;
     floodCount--;
+    version++;
     if (backlog.itemCount == 0) {
       backlogBySource.remove(source);
     }
     resumeListener.run();
+  }
+
+  /** Returns a number that changes whenever a flood begins or ends. */
+  long getVersion() {
+    return version;
   }
 
   boolean hasFlood() {

@@ -20,6 +20,15 @@ final class ReadySubmissions {
   private final Set<String> ids = new LinkedHashSet<>();
   private final FloodControl floods;
 
+  /**
+   * Present while a search has found that every item outside the floods waits for an earlier one.
+   * Repeating it for each of a flood's decisions would take quadratic time.
+   */
+  private Optional<FailedSearch> failedSearch = Optional.empty();
+
+  /** {@code awaitedIds} are those that the waiting items name. */
+  private record FailedSearch(long floodVersion, Set<String> awaitedIds) {}
+
   private record RankedItem(int rank, QueuedSubmission item) {}
 
   /** The regions of some requests. A cancellation names none. */
@@ -48,12 +57,16 @@ final class ReadySubmissions {
   }
 
   void addItem(QueuedSubmission item) {
+    failedSearch = failedSearch.filter(_ -> floods.isInFlood(item));
     floods.addItem(item);
     items.add(item);
     ids.add(item.getId());
   }
 
   void removeItem(QueuedSubmission item) {
+    failedSearch =
+        failedSearch.filter(
+            search -> floods.isInFlood(item) && !search.awaitedIds().contains(item.getId()));
     floods.removeItem(item);
     items.remove(item);
     ids.remove(item.getId());
@@ -68,11 +81,33 @@ final class ReadySubmissions {
   Optional<QueuedSubmission> findNextItem(Predicate<QueuedSubmission> isDeferred) {
     Optional<QueuedSubmission> item =
         floods.hasOnlyFloods()
+                || failedSearch.filter(each -> each.floodVersion() == floods.getVersion()).isPresent()
             ? Optional.empty()
-            : findIndependentItem(other -> !floods.isInFlood(other) && !isDeferred.test(other));
+            : findItemOutsideFloods(isDeferred);
     return item.isPresent() || !floods.hasFlood() || floods.isPaused()
         ? item
         : findIndependentItem(isDeferred.negate());
+  }
+
+  private Optional<QueuedSubmission> findItemOutsideFloods(Predicate<QueuedSubmission> isDeferred) {
+    Optional<QueuedSubmission> item =
+        findIndependentItem(other -> !floods.isInFlood(other) && !isDeferred.test(other));
+    if (item.isPresent() || !floods.hasFlood()) {
+      return item;
+    }
+    List<QueuedSubmission> waitingItems =
+        items.stream().filter(other -> !floods.isInFlood(other)).toList();
+    if (waitingItems.stream().noneMatch(isDeferred)) {
+      Set<String> awaitedIds = new LinkedHashSet<>();
+      for (QueuedSubmission waiting : waitingItems) {
+        awaitedIds.addAll(waiting.getSubmission().collectPredecessorIds());
+        if (waiting.getSubmission().instruction() instanceof CancellationRequest cancellation) {
+          awaitedIds.add(cancellation.targetId());
+        }
+      }
+      failedSearch = Optional.of(new FailedSearch(floods.getVersion(), awaitedIds));
+    }
+    return item;
   }
 
   /**

@@ -12,7 +12,6 @@ import com.rubicell.loadtest.workload.WorkloadEvent.Outage;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.scheduling.ThreadScheduler;
 import com.rubicell.security.AccessRole;
-import com.rubicell.security.Credentials;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -99,14 +98,11 @@ public final class DemoCommand implements Callable<Integer> {
       System.out.printf(
           """
 
-          Console       %s (a browser warns until it trusts %s)
+          Console       %s (a browser warns about its certificate; see docs/console.md)
           Login link    %s
           Another link  bin/rubicell console --role operator --cluster %s
           """,
-          link.path("url").asText(),
-          cluster.getCredentialsDirectory(AccessRole.OPERATOR).resolve(Credentials.AUTHORITY_FILE),
-          link.path("login_url").asText(),
-          cluster.root());
+          link.path("url").asText(), link.path("login_url").asText(), cluster.root());
     }
   }
 

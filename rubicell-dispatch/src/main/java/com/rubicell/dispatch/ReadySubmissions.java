@@ -81,7 +81,9 @@ final class ReadySubmissions {
   Optional<QueuedSubmission> findNextItem(Predicate<QueuedSubmission> isDeferred) {
     Optional<QueuedSubmission> item =
         floods.hasOnlyFloods()
-                || failedSearch.filter(each -> each.floodVersion() == floods.getVersion()).isPresent()
+                || failedSearch
+                    .filter(each -> each.floodVersion() == floods.getVersion())
+                    .isPresent()
             ? Optional.empty()
             : findItemOutsideFloods(isDeferred);
     return item.isPresent() || !floods.hasFlood() || floods.isPaused()

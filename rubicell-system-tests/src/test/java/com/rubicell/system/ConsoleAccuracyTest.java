@@ -276,11 +276,56 @@ final class ConsoleAccuracyTest {
             : 'earlier,north,5,5,3600\\nlate,north,5,5,10800\\nnew,north,0,5,0\\n'));
         const correction = {readings_counted: '2', metered_j: '7200', net_pence: '0', regions: []};
         const {renderCorrection} = await import('/correction.js');
-        document.body.append(...renderCorrection({period: '7', revision: 2, correction}, new AbortController().signal));
+        document.body.append(...renderCorrection({period: '7', revision: 2, correction, regions: []}, new AbortController().signal));
         """);
     browser.waitForText(
         "#correction-cause",
         "2 late readings from 1 battery\\s+Cause: the enrolment of 1 battery[\\s\\S]*\\nlate north 2 0 2 Wh\\nnew north 0 5 0 Wh$");
+  }
+
+  @Test
+  void namesANewMeterCorrectionAsTheCause() throws Exception {
+    browser.driver.executeScript(
+        """
+        const createRegions = (...ids) => [{meter_corrections: {corrections: ids.map(id => ({correction_id: id}))}}];
+        const originalFetch = fetch;
+        window.fetch = async (path, options) => !path.includes('/7/') ? originalFetch(path, options)
+          : path.endsWith('.csv') ? new Response('battery_id,region_id,readings_counted,readings_expected\\n')
+          : Response.json({regions: createRegions('old')});
+        const correction = {readings_counted: '0', metered_j: '0', net_pence: '0', regions: []};
+        const {renderCorrection} = await import('/correction.js');
+        const regions = createRegions('old', 'new');
+        document.body.append(...renderCorrection({period: '7', revision: 2, correction, regions}, new AbortController().signal));
+        """);
+    browser.waitForText("#correction-cause", "^Cause: the meter correction new$");
+  }
+
+  @Test
+  void showsNoWarningForTheNoiseOfHomesWithoutAnInstruction() {
+    assertEquals(
+        List.of(0L, 1L),
+        browser.driver.executeScript(
+            """
+            const {renderRegions} = await import('/regions.js');
+            const {status} = await (await import('/api.js')).fetchJson('/overview');
+            const region = {...status.fleet.regions.find(each => each.region_id === 'north'),
+              instruction_index: 0, instructed_w: 0, shortfall_w: 0, released_w: -900};
+            return [-882, 5000].map(watts => {
+              renderRegions([{...region, metered_w: watts}]);
+              return document.querySelectorAll('#regions tbody :nth-child(4) .warning').length;
+            });
+            """));
+  }
+
+  @Test
+  void offersNoCeaseForAnotherOrAnUnknownRegion() throws Exception {
+    openCeaseDialog();
+
+    browser.openRoute("control-room?region=nowhere");
+
+    browser.waitForText("#alarms", "does not exist");
+    assertEquals(List.of(), browser.driver.findElements(By.tagName("dialog")));
+    assertFalse(browser.findElement("#cease").isEnabled());
   }
 
   @Test

@@ -15,6 +15,7 @@ const MAX_SAMPLE_AGE_MILLIS = 5000;
 const NATURAL_ORDER = new Intl.Collator("en-GB", { numeric: true });
 
 const scopeSelect = getTypedElement("scope", HTMLSelectElement);
+const ceaseButton = getTypedElement("cease", HTMLButtonElement);
 const chart = createPowerChart(getElement("power-chart"));
 
 /** Journal time, by which a cease is dated, minus this browser's clock. */
@@ -28,7 +29,7 @@ let renderedRegionId = "";
 
 const follower = new StreamFollower(showOverview, markOutOfDate);
 
-getElement("cease").onclick = () =>
+ceaseButton.onclick = () =>
   new CeaseDialog(
     getParameter("region"),
     () => new Date(Date.now() + clockOffsetMillis),
@@ -38,7 +39,8 @@ scopeSelect.onchange = () => setParameters({ region: scopeSelect.value });
 /** @type {View} */
 export const controlRoomView = {
   showRoute() {
-    getElement("cease").textContent = `Cease ${getParameter("region") || "fleet"}…`;
+    ceaseButton.disabled = false;
+    ceaseButton.textContent = `Cease ${getParameter("region") || "fleet"}…`;
     if (renderedRegionId !== getParameter("region")) {
       getElement("live-data").classList.add("stale");
       renderMetrics([], []);
@@ -102,6 +104,9 @@ async function showOverview({ now_ms: nowMillis, journal_time_ms: journalMillis,
       ...(hasEventGaps() ? ["Earlier notices and refusals are still loading."] : []),
     ]);
   }
+  const isUnknownRegion = Boolean(status.fleet && regionId && !regionIds.includes(regionId));
+  ceaseButton.disabled = getElement("restrictions").hidden = isUnknownRegion;
+  getElement("restriction-summary").hidden = isUnknownRegion;
   renderedRegionId = regionId;
   renderRegions(regions);
   chart.setData(status.history);

@@ -70,11 +70,19 @@ async function renderCauses(statement, readingCount, signal) {
   const children = [];
   /** @param {string} text */
   const addCause = (text) => children.push(createElement("h2", {}, `Cause: ${text}`));
-  if (statement.system_price) {
-    const previousPrice = formatSystemPrice((await fetchJson(previousPath, signal)).system_price);
-    const price = formatSystemPrice(statement.system_price);
+  const correctionIds = listMeterCorrectionIds(statement);
+  if (statement.system_price || correctionIds.length > 0) {
+    /** @type {Statement} */
+    const previous = await fetchJson(previousPath, signal);
+    const [previousPrice, price] = [previous, statement].map(
+      (each) => each.system_price && formatSystemPrice(each.system_price),
+    );
     if (price !== previousPrice) {
       addCause(`the system price changed from ${previousPrice} to ${price}`);
+    }
+    const previousIds = listMeterCorrectionIds(previous);
+    for (const id of correctionIds.filter((each) => !previousIds.includes(each))) {
+      addCause(`the meter correction ${id}`);
     }
   }
   const { header, rows } = await fetchBatteryDifferences(path, previousPath, signal);
@@ -108,6 +116,12 @@ async function renderCauses(statement, readingCount, signal) {
     addCause("late inputs that changed nothing, such as duplicate readings");
   }
   return children;
+}
+
+/** @param {Statement} statement */
+function listMeterCorrectionIds({ regions }) {
+  const corrections = regions.flatMap((region) => region.meter_corrections?.corrections ?? []);
+  return [...new Set(corrections.map((correction) => correction.correction_id))];
 }
 
 /** @param {SystemPrice} systemPrice */

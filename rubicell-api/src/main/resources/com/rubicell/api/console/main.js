@@ -19,6 +19,8 @@ const VIEWS_BY_ID = new Map([
 
 /** @param {string} viewId */
 function showView(viewId) {
+  // A dialog belongs to the route in which it was opened.
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   if (getElement(viewId).hidden) {
     VIEWS_BY_ID.forEach((view) => view.stopPolling());
     showAlarms([]);

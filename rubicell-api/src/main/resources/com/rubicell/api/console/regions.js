@@ -16,6 +16,9 @@ import { PagedTable, createNumberColumn, createTextColumn, sortByMagnitude } fro
 /** Meters and inverters are inexact, so a deviation within this share of the level is no fault. */
 const POWER_TOLERANCE = 0.05;
 
+/** No inverter follows a smaller setpoint, so a smaller error cannot be corrected. */
+const MIN_TOLERANCE_WATTS = 100;
+
 /** @type {[label: string, getCount: (region: RegionStatus) => number][]} */
 const UNAVAILABLE_STATES = [
   ["silent", (region) => region.offline_count],
@@ -72,13 +75,18 @@ export function isSilent(region) {
 
 /** Without an instruction, the homes' output is no error. @param {RegionStatus} region */
 function computeErrorWatts(region) {
-  const expectedWatts = region.instruction_index ? region.instructed_w : region.released_w;
-  return isSilent(region) ? undefined : region.metered_w - expectedWatts;
+  return isSilent(region) ? undefined : region.metered_w - getExpectedWatts(region);
+}
+
+/** @param {RegionStatus} region */
+function getExpectedWatts(region) {
+  return region.instruction_index ? region.instructed_w : region.released_w;
 }
 
 /** @param {RegionStatus} region @param {number} watts */
 function exceedsTolerance(region, watts) {
-  return Math.abs(watts) > POWER_TOLERANCE * Math.abs(region.instructed_w);
+  const toleranceWatts = POWER_TOLERANCE * Math.abs(getExpectedWatts(region));
+  return Math.abs(watts) > Math.max(MIN_TOLERANCE_WATTS, toleranceWatts);
 }
 
 /**

@@ -22,6 +22,23 @@ The bounds were tested against the classes, not on a cluster of that size. The d
 A silent gateway's deliveries were marked as due on every tick until it was deregistered. With a bounded entry, the same
 first 2 MiB would have been journaled for ever. A delivery now becomes due only if the marking adds a battery.
 
+## What accumulates over requests
+
+Each request was bounded, but not what many of them leave behind, or what the leader derives from that.
+
+| State | Bound | Bug |
+|---|---|---|
+| A zone's shares | Divided into entries of 500 KB | [A large zone](bugs/large-zone-limit-stopped-every-leader.md) |
+| Baselines and prices | Refused before the append | [A merged baseline](bugs/merged-baseline-outgrew-its-entry.md) |
+| Former ratings | Messages end after 1 or 3 MB; counted in the fleet's 1.5 GB | [A gateway that never recovered](bugs/rating-history-blocked-a-gateway.md) |
+| Copies of one reply | 50 MB a second | [Equal queries](bugs/equal-queries-stalled-the-leader.md) |
+| Restriction ids in `CallPreconditions` | 131,072 buckets | Only read |
+
+The leader also checks an instruction with `Instruction.findViolation`, the replay's own rule, and refuses one that breaks it. No input is known to cause that.
+
 ## Still unbounded
+
+Acceptance bounds a re-split by the instruction's number of columns, but a ramp's re-split can have up to eight. By arithmetic, that can exceed an entry in one region
+of over 1,000,000 batteries whose setpoints need 32 bits, or of about 2,500,000 with household ratings that all differ. It was not reproduced.
 
 Revocations are never dropped, at 36 bytes each in the snapshot. They fit in the unshared 347 MB up to several million.

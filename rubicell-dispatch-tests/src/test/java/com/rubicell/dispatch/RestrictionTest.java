@@ -23,6 +23,7 @@ import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionParts;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -161,6 +162,28 @@ final class RestrictionTest {
             new long[] {40_000, 40_000}));
     fixture.runForMillis(87_000);
     assertEquals(40_000, fixture.sumPowerWatts(""));
+    fixture.runForMillis(35_000);
+    assertEquals(40_000, fixture.sumPowerWatts(""));
+  }
+
+  @Test
+  void givesABookingItsPowerAsSoonAsALowerLimitEnds() {
+    requireAdded(createLimit("usual", 0, HOUR_MILLIS, 20_000));
+    long startMillis = getTimeMillis() + 60_000;
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.of(startMillis),
+            new int[] {0, 90_000},
+            new long[] {40_000, 40_000}));
+    requireAdded(createLimit("works", 0, 59_000, 200));
+    fixture.runForMillis(startMillis + 2_000 - getTimeMillis());
+    long firstWatts = fixture.sumPowerWatts("");
+    KnownIssue.expectFailure(
+        "a zone regains a higher limit only after a loan", () -> assertEquals(40_000, firstWatts));
     fixture.runForMillis(35_000);
     assertEquals(40_000, fixture.sumPowerWatts(""));
   }

@@ -46,6 +46,8 @@ public final class FleetRoutes {
           .withResolverStyle(ResolverStyle.STRICT);
 
   private static final int MAX_CONFLICT_COUNT = 10_000;
+  private static final int MAX_FILE_ROW_COUNT =
+      FleetImportPart.MAX_ROW_COUNT * FleetImportPart.MAX_PART_COUNT;
 
   private final DispatchAccess access;
 
@@ -94,6 +96,7 @@ public final class FleetRoutes {
         .vertx()
         .executeBlocking(
             () -> {
+              FleetCsv.checkLineCount("fleet", request.getBody(), MAX_FILE_ROW_COUNT);
               List<FleetRow> fileRows = FleetCsv.parse("fleet", request.getBody());
               FleetCsv.listIgnoredColumns(request.getBody())
                   .forEach(answer.putArray("ignored_columns")::add);
@@ -105,11 +108,7 @@ public final class FleetRoutes {
                       // Neighbouring indexes in one region make reading batches smaller.
                       .sorted(Comparator.comparing(FleetImportPart.Row::regionId))
                       .toList();
-              Fields.requireRange(
-                  "the number of rows",
-                  rows.size(),
-                  1,
-                  (long) FleetImportPart.MAX_ROW_COUNT * FleetImportPart.MAX_PART_COUNT);
+              Fields.requireRange("the number of rows", rows.size(), 1, MAX_FILE_ROW_COUNT);
               List<List<FleetImportPart.Row>> parts =
                   rows.stream()
                       .gather(Gatherers.windowFixed(FleetImportPart.MAX_ROW_COUNT))

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The entries that carry out as much of a proposed market entry as settlement would apply. */
 public final class ImportPlan {
@@ -172,6 +173,9 @@ public final class ImportPlan {
         carried.add(prices);
       }
     }
+    sizeExcess =
+        MarketLimits.findPriceExcess(
+            ledger, period, Stream.concat(accepted.stream(), carried.stream()).toList());
     if (!accepted.isEmpty()) {
       entries.add(new BidOfferLadders(proposal.caller(), period, accepted));
     }
@@ -209,7 +213,7 @@ public final class ImportPlan {
       return Optional.empty();
     }
     var entry = new Baseline(proposal.caller(), period, accepted);
-    sizeExcess = BaselineLimits.findExcess(ledger, entry);
+    sizeExcess = MarketLimits.findBaselineExcess(ledger, entry);
     return Optional.of(entry);
   }
 

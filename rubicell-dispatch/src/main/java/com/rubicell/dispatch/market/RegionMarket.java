@@ -40,6 +40,9 @@ final class RegionMarket {
   /** The segments of all {@link #baselines}. */
   private int segmentCount;
 
+  /** The pairs of all {@link #importedPrices}. */
+  private int pairCount;
+
   /** {@code pairs} is empty in a snapshot from before ladders. */
   record PeriodPrices(long period, RegionPrices prices, @Since(6) List<Pair> pairs) {
     RegionLadder toLadder() {
@@ -77,7 +80,7 @@ final class RegionMarket {
   }
 
   RegionMarket(Snapshot snapshot) {
-    snapshot.importedPrices().forEach(item -> importedPrices.put(item.period(), item.toLadder()));
+    snapshot.importedPrices().forEach(item -> addImportedPrices(item.period(), item.toLadder()));
     snapshot.journaledPrices().forEach(item -> journaledPrices.put(item.period(), item.toLadder()));
     snapshot.baselines().forEach(item -> setBaseline(item.period(), item.segments()));
     coveredPeriods.addAll(snapshot.coveredPeriods());
@@ -113,7 +116,12 @@ final class RegionMarket {
   }
 
   void addImportedPrices(long period, RegionLadder prices) {
-    importedPrices.put(period, prices);
+    RegionLadder previous = importedPrices.put(period, prices);
+    pairCount += prices.pairs().size() - (previous == null ? 0 : previous.pairs().size());
+  }
+
+  int getPairCount() {
+    return pairCount;
   }
 
   void setBaseline(long period, List<Baseline.Segment> segments) {
@@ -172,9 +180,10 @@ final class RegionMarket {
   }
 
   void removePeriodsBefore(long period) {
-    importedPrices
-        .headMap(Objects.requireNonNullElse(importedPrices.floorKey(period), period))
-        .clear();
+    Map<Long, RegionLadder> expiredPrices =
+        importedPrices.headMap(Objects.requireNonNullElse(importedPrices.floorKey(period), period));
+    pairCount -= expiredPrices.values().stream().mapToInt(prices -> prices.pairs().size()).sum();
+    expiredPrices.clear();
     journaledPrices.headMap(period).clear();
     segmentCount -= baselines.headMap(period).values().stream().mapToInt(List::size).sum();
     baselines.headMap(period).clear();

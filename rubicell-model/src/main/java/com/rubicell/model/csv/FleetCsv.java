@@ -37,6 +37,9 @@ public final class FleetCsv {
   private static final int MAX_ROUND_TRIP_MILLIS = 60_000;
   private static final int MAX_ZONE_COUNT = 100_000;
 
+  /** Titles, headers and continued values, which are no rows. */
+  private static final int MAX_OTHER_LINE_COUNT = 1_000;
+
   /** No grid inverter is this small, and household and depot limits in kilowatts are below it. */
   private static final int MIN_RATED_WATTS = 100;
 
@@ -59,6 +62,32 @@ public final class FleetCsv {
   /** Parses a fleet file, or throws a {@link CsvException} that lists its invalid rows. */
   public static List<FleetRow> parse(String sourceName, byte[] content) {
     return CsvReader.parse(sourceName, content, REQUIRED_COLUMNS, new FleetCsv()::parseRow);
+  }
+
+  /**
+   * Throws a {@link CsvException} if {@code content} has far more rows than {@code maxRowCount}. It
+   * takes a small part of the time and none of the memory that parsing them would.
+   */
+  public static void checkLineCount(String sourceName, byte[] content, int maxRowCount) {
+    int lineCount = 0;
+    boolean hasValue = false;
+    for (byte character : content) {
+      if (character == '\n' || character == '\r') {
+        hasValue = false;
+      } else if (!hasValue && character >= '0' && character != ';' && character != '|') {
+        hasValue = true;
+        lineCount++;
+      }
+    }
+    if (lineCount > maxRowCount + MAX_OTHER_LINE_COUNT) {
+      throw new CsvException(
+          sourceName
+              + ": a file may have "
+              + maxRowCount
+              + " rows, but has "
+              + lineCount
+              + " lines with values; divide it");
+    }
   }
 
   /** Returns the columns of a valid fleet file that have no effect on an import. */

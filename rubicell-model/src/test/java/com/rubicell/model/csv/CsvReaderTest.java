@@ -40,6 +40,16 @@ final class CsvReaderTest {
   }
 
   @Test
+  void refusesTooManyRowsWithoutParsingThemAndCountsNoEmptyRow() {
+    String text = HEADER + (ROW + ",,,,\r\n;;;;\n\n").repeat(2_000);
+    FleetCsv.checkLineCount("fleet", text.getBytes(UTF_8), 2_000);
+    assertError(
+        () -> FleetCsv.checkLineCount("fleet", (text + text).getBytes(UTF_8), 2_000),
+        "may have 2000 rows",
+        "4002 lines");
+  }
+
+  @Test
   void refusesDataRowsAboveTheHeader() {
     assertError(
         () -> parseFleet("Fleet\n" + ROW + HEADER + ROW.replace("b-1", "b-2")),

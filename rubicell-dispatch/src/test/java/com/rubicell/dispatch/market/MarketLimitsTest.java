@@ -4,12 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BidOfferLadders;
+import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.DispatchEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-final class BaselineLimitsTest {
+final class MarketLimitsTest {
   private static final int REGION_COUNT = 1_000;
 
   private final MarketLedger ledger =
@@ -41,10 +46,30 @@ final class BaselineLimitsTest {
     assertEquals(Optional.empty(), importBaseline(11, 0, 1));
   }
 
+  @Test
+  void boundsThePricesOfAllOpenPeriods() {
+    List<RegionLadder> ladders =
+        IntStream.range(0, REGION_COUNT)
+            .mapToObj(index -> RegionLadder.fromPrices(new RegionPrices(index, 120, 80)))
+            .toList();
+    for (int period = 1; period < 500; period++) {
+      ledger.applyEntry(new BidOfferLadders("test", period, ladders));
+    }
+    assertEquals(Optional.empty(), importValues(new BidOfferLadders("test", 500, ladders)));
+
+    String detail = importValues(new BidOfferLadders("test", 501, ladders)).orElseThrow();
+
+    assertTrue(detail.contains("1002000 bid-offer pairs; the limit is 1000000"), detail);
+    ledger.removePeriodsBefore(2);
+    assertEquals(Optional.empty(), importValues(new BidOfferLadders("test", 501, ladders)));
+  }
+
   private Optional<String> importBaseline(long period, int firstSecond, int secondCount) {
-    var plan =
-        new ImportPlan(
-            ledger, new Baseline("test", period, createSegments(firstSecond, secondCount)), 0);
+    return importValues(new Baseline("test", period, createSegments(firstSecond, secondCount)));
+  }
+
+  private Optional<String> importValues(DispatchEntry proposal) {
+    var plan = new ImportPlan(ledger, proposal, 0);
     if (plan.findSizeExcess().isEmpty()) {
       plan.getEntries().forEach(ledger::applyEntry);
     }

@@ -1,4 +1,7 @@
 package com.rubicell.dispatch;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.model.dispatch.Restriction;
+import java.util.ArrayList;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -114,7 +117,33 @@ class HomeBaselineTest {
             .availableWatts());
   }
 
-  private void connectHomes(int northWatts, int southWatts) {
+  /** The first battery is held at its reserve, and the other three homes then use 2 kW each. */
+  @Test
+  void measuresTheBaselineBesideAReserveHold() {
+    List<TestInverter> inverters = connectHomes(200, 0);
+    var reserve =
+        new Restriction(
+            "storm",
+            "",
+            List.of("north-0"),
+            Optional.empty(),
+            fixture.originMillis + 1000L * HOUR,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(12_000));
+    assertInstanceOf(
+        DispatchReply.CommandResult.class,
+        cluster.appendEntry(new RestrictionAddition("administrator:test", List.of(reserve))));
+    inverters.subList(0, 4).forEach(inverter -> inverter.homeWatts = 2_000);
+    cluster.runForMillis(700_000);
+
+    assertEquals(0, inverters.getFirst().outputWatts);
+    RegionSplit split = readSplits(fixture.bookNorth("later", 900, 910, 6_000)).getFirst();
+    assertEquals(6_000, split.getReleasedWatts(0));
+  }
+
+  private List<TestInverter> connectHomes(int northWatts, int southWatts) {
+    var inverters = new ArrayList<TestInverter>();
     for (String regionId : List.of("north", "south")) {
       cluster.importRows(DispatchFixture.createRows(regionId, 4), false);
       for (int i = 0; i < 4; i++) {
@@ -122,10 +151,12 @@ class HomeBaselineTest {
         inverter.delaySeconds = 0;
         inverter.homeWatts = regionId.equals("north") ? northWatts : southWatts;
         cluster.connectInverter(regionId + "-" + i, inverter);
+        inverters.add(inverter);
       }
     }
     cluster.runForMillis(35_000);
     fixture = new BookingFixture(cluster, cluster.simulation.getTimeMillis() / 1000 * 1000);
+    return inverters;
   }
 
   private DispatchReply.RegionStatus fetchNorthOffer(int startSecond, int seconds) {

@@ -1,16 +1,25 @@
 package com.rubicell.dispatch.market;
 
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.OwnUseTable;
+import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.Rounding;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Averages each region's output while it follows no instruction, during one leadership. */
-public final class BaselineMeter {
+/**
+ * Averages each region's output while it follows no instruction, during one leadership. It keeps
+ * <em>relative</em> powers, which lack {@link OwnUseTable#getTransferredWatts}. A battery that joins
+ * or leaves a region therefore takes its own use along, also in an earlier measurement.
+ */
+final class BaselineMeter {
   /** The longest dead time that dispatch allows for. Until then, output can still be instructed. */
   private static final long RECOVERY_MILLIS = 45_000;
 
@@ -22,158 +31,214 @@ public final class BaselineMeter {
 
   private static final int MIN_WINDOW_SECONDS = 10;
 
+  /**
+   * For up to this long, the telemetry and the stored own use have different batteries: before a
+   * battery's first value is journaled, and after a move or retirement. No sample of it is used.
+   */
+  private static final int TRANSFER_SECONDS = 10;
+
   /** An audit reads a window's readings a second time. */
   private static final int MAX_WINDOW_SECONDS = 300;
 
   /** A measurement that is this much older than another yields to it, however short that is. */
   private static final int STALE_SECONDS = 1800;
 
-  /** A new leader's first samples can lack the reports of some gateways. */
-  private static final int MIN_SAMPLE_COUNT = 3;
-
-  /** A sample is left out if it has fewer than this share of another one's batteries. */
-  private static final int MIN_REPORTING_PERCENT = 98;
-
   /** A sample sums readings of about this age, which an audit compares it with. */
   private static final int SAMPLE_AGE_SECONDS = 2;
 
-  /** Samples 330 regions each second without a long task. */
-  private static final int REGIONS_PER_TICK = 16;
-
-  private final Source source;
+  private final Fleet fleet;
+  private final MarketLedger ledger;
+  private final OutputSource source;
+  private final PlannedTransfers transfers;
   private final List<IdleSpan> spanByRegion = new ArrayList<>();
-  private long passSecond;
-  private int nextRegionIndex;
 
-  /** What the leader knows of its regions. */
-  public interface Source {
-    int getRegionCount();
-
-    /** Returns the output of the batteries that follow no setpoint, if any reports it. */
-    OptionalLong findReleasedWatts(int regionIndex);
-
-    int countReportingBatteries(int regionIndex);
-
-    /** Returns the time at which the region's last setpoints end, or 0. */
-    long getLastSetpointMillis(int regionIndex);
-  }
-
-  private record Sample(long second, long watts, int batteryCount) {}
+  private record Sample(long second, long relativeWatts) {}
 
   /** A region's last samples between two instructions. */
   private static final class IdleSpan {
     final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    long totalWatts;
 
-    /** The end of the setpoints before the samples. */
+    /** The end of the instructions before the samples. */
     long startMillis;
 
-    /**
-     * The last time at which the region was seen to have setpoints. The next sample after it starts
-     * a new span.
-     */
-    long lastSetpointMillis;
+    /** The last time at which the region was instructed. The next sample starts a new span. */
+    long lastInstructedMillis;
+
+    /** The number of batteries that had a value of own use at the last attempt to sample. */
+    int knownCount;
+
+    /** The region's offsets, and the vacated ones, at that time. */
+    int offsetCount;
+
+    int vacatedCount;
+
+    /** No sample is taken before this second. */
+    long resumptionSecond;
+
+    /** The relative sum of the stored own use, for a region that has no measurement. */
+    Optional<Measurement> estimate = Optional.empty();
+
+    void addSample(long second, long relativeWatts) {
+      samples.add(new Sample(second, relativeWatts));
+      totalWatts += relativeWatts;
+    }
+
+    void retainSamples(long firstSecond, long lastSecond) {
+      while (!samples.isEmpty() && samples.getFirst().second() < firstSecond) {
+        totalWatts -= samples.removeFirst().relativeWatts();
+      }
+      while (!samples.isEmpty() && samples.getLast().second() > lastSecond) {
+        totalWatts -= samples.removeLast().relativeWatts();
+      }
+    }
   }
 
-  public BaselineMeter(Source source) {
+  /** {@code ledger} includes the entries that are not yet applied. */
+  BaselineMeter(Fleet fleet, MarketLedger ledger, OutputSource source, PlannedTransfers transfers) {
+    this.fleet = fleet;
+    this.ledger = ledger;
     this.source = source;
-  }
-
-  /** Samples the next few regions, and each at most once a second. */
-  void sampleRegions(long timeMillis) {
-    long second = timeMillis / 1000;
-    if (nextRegionIndex >= source.getRegionCount() && second != passSecond) {
-      passSecond = second;
-      nextRegionIndex = 0;
-    }
-    int endIndex = Math.min(source.getRegionCount(), nextRegionIndex + REGIONS_PER_TICK);
-    for (; nextRegionIndex < endIndex; nextRegionIndex++) {
-      sampleRegion(nextRegionIndex, timeMillis);
-    }
+    this.transfers = transfers;
   }
 
   /**
-   * Returns the better of this leader's measurement and the last {@code journaled} one. A short
-   * pause between instructions does not replace a longer measurement from before them.
+   * Returns the baseline of the batteries that the region will have in {@code period}. It is empty
+   * if the own use of some was never observed, and no baseline was ever journaled.
    */
-  Optional<Measurement> selectMeasurement(
-      int regionIndex, Optional<Measurement> journaled, long timeMillis) {
+  Optional<Measurement> findMeasurement(int regionIndex, long period, long timeMillis) {
     sampleRegion(regionIndex, timeMillis);
-    IdleSpan span = getSpan(regionIndex);
-    return computeMean(regionIndex)
-        .filter(_ -> span.samples.size() >= MIN_SAMPLE_COUNT || journaled.isEmpty())
-        .filter(own -> journaled.map(earlier -> replaces(own, earlier, span)).orElse(true))
-        .or(() -> journaled);
-  }
-
-  /** Returns whether a measurement is more than the fallback, or a first sample. */
-  static boolean isEstablished(Measurement measurement) {
-    return getDurationSeconds(measurement) >= MIN_SAMPLE_COUNT;
-  }
-
-  /** Returns the present released output, for a region that has no measurement. */
-  Measurement createFallback(int regionIndex, long timeMillis) {
-    long second = toSampledSecond(timeMillis);
-    return new Measurement(
-        regionIndex, source.findReleasedWatts(regionIndex).orElse(0), second, second + 1);
-  }
-
-  int getRegionCount() {
-    return source.getRegionCount();
-  }
-
-  private static boolean replaces(Measurement own, Measurement earlier, IdleSpan span) {
-    int windowSeconds = computeWindowSeconds(span.samples.getLast().batteryCount());
-    return own.endSecond() >= earlier.endSecond()
-        && (earlier.endSecond() * 1000 > span.startMillis
-            || getDurationSeconds(own) >= Math.min(windowSeconds, getDurationSeconds(earlier))
-            || own.endSecond() - earlier.endSecond() >= STALE_SECONDS);
-  }
-
-  /** Returns the mean of the region's last samples, however old they are. */
-  private Optional<Measurement> computeMean(int regionIndex) {
-    ArrayDeque<Sample> allSamples = getSpan(regionIndex).samples;
-    if (allSamples.isEmpty()) {
-      return Optional.empty();
+    Region region = fleet.getRegion(regionIndex);
+    PlannedTransfers.Transfer transfer = transfers.getTransfer(regionIndex, period);
+    Optional<Measurement> relative =
+        selectIdleOutput(regionIndex).or(() -> estimateOutput(regionIndex, timeMillis));
+    if (countBatteries(region) + transfer.batteryCount() == 0) {
+      return relative.map(measurement -> withWatts(measurement, 0));
     }
-    long maxCount = allSamples.stream().mapToInt(Sample::batteryCount).max().orElseThrow();
-    List<Sample> samples =
-        allSamples.stream()
-            .filter(sample -> 100L * sample.batteryCount() >= MIN_REPORTING_PERCENT * maxCount)
-            .toList();
-    return Optional.of(
-        new Measurement(
-            regionIndex,
-            Rounding.divideAndRound(
-                samples.stream().mapToLong(Sample::watts).sum(), samples.size()),
-            samples.getFirst().second(),
-            samples.getLast().second() + 1));
+    long addedWatts = region.getOwnUse().getTransferredWatts() + transfer.watts();
+    return relative
+        .map(measurement -> withWatts(measurement, measurement.watts() + addedWatts))
+        .or(ledger.getRegion(regionIndex)::findLastMeasurement);
   }
 
-  private void sampleRegion(int regionIndex, long timeMillis) {
+  /** Returns the relative measurement, if it is complete and differs from the journaled one. */
+  Optional<Measurement> findUnjournaledIdleOutput(int regionIndex) {
+    Optional<Measurement> journaled = ledger.getRegion(regionIndex).findIdleOutput();
+    return selectIdleOutput(regionIndex)
+        .filter(own -> isComplete(own) && !journaled.equals(Optional.of(own)));
+  }
+
+  /** Returns whether a measurement is more than an estimate, or a region's first samples. */
+  static boolean isComplete(Measurement measurement) {
+    return getDurationSeconds(measurement) >= MIN_WINDOW_SECONDS;
+  }
+
+  /** Takes at most one sample in each second. */
+  void sampleRegion(int regionIndex, long timeMillis) {
     IdleSpan span = getSpan(regionIndex);
-    ArrayDeque<Sample> samples = span.samples;
+    OwnUseTable ownUse = fleet.getRegion(regionIndex).getOwnUse();
     long second = toSampledSecond(timeMillis);
-    long lastSetpointMillis = source.getLastSetpointMillis(regionIndex);
-    span.lastSetpointMillis =
-        Math.max(span.lastSetpointMillis, Math.min(lastSetpointMillis, timeMillis));
-    if (timeMillis < lastSetpointMillis + RECOVERY_MILLIS
-        || (!samples.isEmpty() && samples.getLast().second() >= second)) {
+    excludeTransfers(fleet.getRegion(regionIndex), span, second);
+    span.lastInstructedMillis =
+        Math.max(span.lastInstructedMillis, source.getLastInstructedMillis(regionIndex, timeMillis));
+    if ((span.lastInstructedMillis > 0 && timeMillis < span.lastInstructedMillis + RECOVERY_MILLIS)
+        || second < span.resumptionSecond
+        || (!span.samples.isEmpty() && span.samples.getLast().second() >= second)) {
       return;
     }
     OptionalLong watts = source.findReleasedWatts(regionIndex);
     if (watts.isEmpty()) {
       return;
     }
-    if (span.lastSetpointMillis > span.startMillis) {
-      span.startMillis = span.lastSetpointMillis;
-      samples.clear();
+    if (span.lastInstructedMillis > span.startMillis) {
+      span.startMillis = span.lastInstructedMillis;
+      span.retainSamples(second, second);
     }
-    int batteryCount = source.countReportingBatteries(regionIndex);
-    samples.add(new Sample(second, watts.getAsLong(), batteryCount));
-    long firstSecond = second - computeWindowSeconds(batteryCount) + 1;
-    while (samples.getFirst().second() < firstSecond) {
-      samples.removeFirst();
+    if (span.samples.isEmpty()) {
+      continueJournaledSamples(regionIndex, second);
     }
+    span.addSample(second, watts.getAsLong() - ownUse.getTransferredWatts());
+    span.retainSamples(second - computeWindowSeconds(ownUse) + 1, second);
+  }
+
+  private static void excludeTransfers(Region region, IdleSpan span, long second) {
+    int vacatedCount = region.getVacatedOffsets().cardinality();
+    if (vacatedCount > span.vacatedCount || region.hasArrivalFrom(span.offsetCount)) {
+      span.resumptionSecond = second + TRANSFER_SECONDS;
+    } else if (region.getOwnUse().countKnown() > span.knownCount) {
+      span.retainSamples(0, second - TRANSFER_SECONDS);
+    }
+    span.knownCount = region.getOwnUse().countKnown();
+    span.offsetCount = region.getOffsetCount();
+    span.vacatedCount = vacatedCount;
+  }
+
+  /** An earlier leader's mean stands for its samples, unless an instruction has followed them. */
+  private void continueJournaledSamples(int regionIndex, long endSecond) {
+    IdleSpan span = getSpan(regionIndex);
+    Measurement journaled = ledger.getRegion(regionIndex).findIdleOutput().orElse(null);
+    if (journaled != null && isInSpan(journaled, span)) {
+      for (long second = journaled.startSecond();
+          second < Math.min(endSecond, journaled.endSecond());
+          second++) {
+        span.addSample(second, journaled.watts());
+      }
+    }
+  }
+
+  /**
+   * Returns the better of this leader's relative measurement and the journaled one. A short pause
+   * between instructions does not replace a longer measurement from before them.
+   */
+  private Optional<Measurement> selectIdleOutput(int regionIndex) {
+    IdleSpan span = getSpan(regionIndex);
+    Optional<Measurement> journaled = ledger.getRegion(regionIndex).findIdleOutput();
+    if (span.samples.isEmpty()) {
+      return journaled;
+    }
+    var own =
+        new Measurement(
+            regionIndex,
+            limitWatts(Rounding.divideAndRound(span.totalWatts, span.samples.size())),
+            span.samples.getFirst().second(),
+            span.samples.getLast().second() + 1);
+    return journaled.filter(earlier -> !replaces(own, earlier)).or(() -> Optional.of(own));
+  }
+
+  private boolean replaces(Measurement own, Measurement earlier) {
+    int windowSeconds = computeWindowSeconds(fleet.getRegion(own.regionIndex()).getOwnUse());
+    return own.endSecond() >= earlier.endSecond()
+        && (isInSpan(earlier, getSpan(own.regionIndex()))
+            || getDurationSeconds(own) >= Math.min(windowSeconds, getDurationSeconds(earlier))
+            || own.endSecond() - earlier.endSecond() >= STALE_SECONDS);
+  }
+
+  /**
+   * Returns the relative sum of the stored own use, once every connected battery has a value. It
+   * names the seconds of the last journaled baseline, or else the present one.
+   */
+  private Optional<Measurement> estimateOutput(int regionIndex, long timeMillis) {
+    IdleSpan span = getSpan(regionIndex);
+    Region region = fleet.getRegion(regionIndex);
+    if (span.estimate.isEmpty() && hasKnownOwnUse(region)) {
+      long second = toSampledSecond(timeMillis);
+      span.estimate =
+          Optional.of(
+              withWatts(
+                  ledger
+                      .getRegion(regionIndex)
+                      .findLastMeasurement()
+                      .orElse(new Measurement(regionIndex, 0, second, second + 1)),
+                  region.getOwnUse().sumWatts() - region.getOwnUse().getTransferredWatts()));
+    }
+    return span.estimate;
+  }
+
+  private static boolean hasKnownOwnUse(Region region) {
+    BitSet vacatedOffsets = region.getVacatedOffsets();
+    return (region.getOwnUse().countKnown() > 0 || countBatteries(region) == 0)
+        && region.getReachableOffsets().stream()
+            .allMatch(offset -> region.getOwnUse().isKnown(offset) || vacatedOffsets.get(offset));
   }
 
   private IdleSpan getSpan(int regionIndex) {
@@ -183,9 +248,29 @@ public final class BaselineMeter {
     return spanByRegion.get(regionIndex);
   }
 
-  private static int computeWindowSeconds(int batteryCount) {
-    int root = BigInteger.valueOf(Math.max(1, batteryCount)).sqrt().intValue();
+  private static boolean isInSpan(Measurement measurement, IdleSpan span) {
+    return measurement.endSecond() * 1000 > span.startMillis;
+  }
+
+  private static int countBatteries(Region region) {
+    return region.getOffsetCount() - region.getVacatedOffsets().cardinality();
+  }
+
+  private static int computeWindowSeconds(OwnUseTable ownUse) {
+    int root = BigInteger.valueOf(Math.max(1, ownUse.countKnown())).sqrt().intValue();
     return Math.clamp(PRECISE_DURATION_PRODUCT / root, MIN_WINDOW_SECONDS, MAX_WINDOW_SECONDS);
+  }
+
+  private static Measurement withWatts(Measurement measurement, long watts) {
+    return new Measurement(
+        measurement.regionIndex(),
+        limitWatts(watts),
+        measurement.startSecond(),
+        measurement.endSecond());
+  }
+
+  private static long limitWatts(long watts) {
+    return Math.clamp(watts, -InstructionRequest.MAX_WATTS, InstructionRequest.MAX_WATTS);
   }
 
   private static long getDurationSeconds(Measurement measurement) {

@@ -1,4 +1,5 @@
 package com.rubicell.dispatch.market;
+import com.rubicell.dispatch.fleet.Fleet;
 
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.Baseline;
@@ -27,14 +28,8 @@ import java.util.stream.LongStream;
  * during one leadership. Its ledger includes the entries that are appended but not yet applied.
  */
 public final class MarketLeader {
-  /**
-   * How far ahead a covered period gets its measured baseline: over a day of half hours. Only an
-   * instruction's first period gets it sooner, so that short periods do not multiply the entries.
-   */
-  private static final int BASELINE_LOOKAHEAD_PERIODS = 50;
-
   private final MarketLedger ledger;
-  private final BaselineMeter meter;
+  private final BaselineWriter baselines;
   private final Appender appender;
   private long firstRetainedPeriod;
 
@@ -43,10 +38,11 @@ public final class MarketLeader {
     long appendEntry(DispatchEntry entry, long timeMillis);
   }
 
-  public MarketLeader(MarketLedger appliedLedger, BaselineMeter meter, Appender appender) {
-    this.meter = meter;
+  public MarketLeader(
+      MarketLedger appliedLedger, Fleet fleet, OutputSource source, Appender appender) {
     ledger = appliedLedger.copy();
     this.appender = appender;
+    baselines = new BaselineWriter(fleet, ledger, source, this::appendEntry);
   }
 
   /** Appends a ruleset, a withdrawal or a market entry, and returns its index. */
@@ -89,12 +85,7 @@ public final class MarketLeader {
               }
             });
     segments.sort(Comparator.comparingLong(Profile::startMillis));
-    Measurement measurement =
-        region
-            .findFixedMeasurement(firstPeriod)
-            .or(() -> selectMeasurement(regionIndex, timeMillis))
-            .orElseGet(() -> meter.createFallback(regionIndex, timeMillis));
-    return new RegionBaseline(segments, measurement.watts());
+    return new RegionBaseline(segments, baselines.findWatts(regionIndex, firstPeriod, timeMillis));
   }
 
   /** Returns why an instruction over {@code span} must be refused, if a region lacks prices. */
@@ -130,103 +121,24 @@ public final class MarketLeader {
             period,
             timeMillis);
       }
-      long firstPeriod = ledger.getPeriod(instruction.startMillis());
-      long lastPeriod =
-          Math.clamp(
-              ledger.getPeriod(timeMillis) + BASELINE_LOOKAHEAD_PERIODS,
-              firstPeriod,
-              ledger.getPeriod(instruction.getEndMillis() - 1));
-      journalMeasurements(firstPeriod, lastPeriod, _ -> instruction.getRegionIndexes(), timeMillis);
+      baselines.prepareInstruction(instruction, timeMillis);
       ledger.applyEntry(decision);
     }
   }
 
   /**
-   * Journals the last prices for the next period, because version 1 ignores them once it begins.
+   * Journals the baselines that are due, and the last prices for the next period, because version 1
+   * ignores them once it begins.
    */
   public void prepareNextPeriod(long timeMillis) {
-    meter.sampleRegions(timeMillis);
     long currentPeriod = ledger.getPeriod(timeMillis);
     if (currentPeriod > firstRetainedPeriod) {
       firstRetainedPeriod = currentPeriod;
       ledger.removePeriodsBefore(currentPeriod);
-      journalNewMeasurements(currentPeriod, timeMillis);
-      journalMeasurements(
-          currentPeriod + 1,
-          currentPeriod + BASELINE_LOOKAHEAD_PERIODS,
-          this::listCoveredRegions,
-          timeMillis);
     }
+    baselines.handleTick(timeMillis);
     if (ledger.getTimeline().usesMarketInputs(currentPeriod + 1)) {
       carryPricesForward(ledger.getRegionIndexes(), currentPeriod + 1, timeMillis);
-    }
-  }
-
-  /**
-   * Journals the measurement of each region for each period that does not have a fixed one. A
-   * region that has not been idle yet has until the start of the preceding period for that.
-   */
-  private void journalMeasurements(
-      long firstPeriod, long lastPeriod, LongFunction<int[]> regionFinder, long timeMillis) {
-    Map<Integer, Measurement> measurementByRegion = new TreeMap<>();
-    for (long period :
-        LongStream.rangeClosed(firstPeriod, lastPeriod).filter(ledger::hasBaselineRule).toArray()) {
-      List<Measurement> measurements = new ArrayList<>();
-      for (int regionIndex : regionFinder.apply(period)) {
-        if (ledger.getRegion(regionIndex).findFixedMeasurement(period).isEmpty()) {
-          Measurement measurement =
-              measurementByRegion.computeIfAbsent(
-                  regionIndex,
-                  _ ->
-                      selectMeasurement(regionIndex, timeMillis)
-                          .orElseGet(() -> meter.createFallback(regionIndex, timeMillis)));
-          if (BaselineMeter.isEstablished(measurement)
-              || period <= ledger.getPeriod(timeMillis) + 1) {
-            measurements.add(measurement);
-          }
-        }
-      }
-      appendMeasurements(period, measurements, timeMillis);
-    }
-  }
-
-  private Optional<Measurement> selectMeasurement(int regionIndex, long timeMillis) {
-    return meter.selectMeasurement(
-        regionIndex, ledger.getRegion(regionIndex).findLastMeasurement(), timeMillis);
-  }
-
-  private int[] listCoveredRegions(long period) {
-    return ledger.getRegionIndexes().stream()
-        .filter(index -> ledger.getRegion(index).isBaselineFixed(period))
-        .mapToInt(Integer::intValue)
-        .toArray();
-  }
-
-  /** A new leader may decide an instruction before any gateway reports, and then uses these. */
-  private void journalNewMeasurements(long period, long timeMillis) {
-    if (ledger.hasBaselineRule(period)) {
-      appendMeasurements(
-          period,
-          IntStream.range(0, meter.getRegionCount())
-              .mapToObj(regionIndex -> selectMeasurement(regionIndex, timeMillis))
-              .flatMap(Optional::stream)
-              .filter(BaselineMeter::isEstablished)
-              .filter(
-                  measurement -> {
-                    RegionMarket region = ledger.getRegion(measurement.regionIndex());
-                    return region.findFixedMeasurement(period).isEmpty()
-                        && measurement.endSecond()
-                            > region.findLastMeasurement().map(Measurement::endSecond).orElse(0L);
-                  })
-              .toList(),
-          timeMillis);
-    }
-  }
-
-  private void appendMeasurements(long period, List<Measurement> measurements, long timeMillis) {
-    if (!measurements.isEmpty()) {
-      appendEntry(
-          new MeasuredBaseline(MarketLedger.LEADER_CALLER, period, measurements), timeMillis);
     }
   }
 

@@ -4,24 +4,34 @@ import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.RegionAvailability;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Lists the batteries that are offline shortly before each period, so that their missing readings
- * are not settled as output against the instruction.
+ * are not settled as output against the instruction. It lists a region again when its enrolment
+ * changes, and a new leader lists the present period.
  */
 public final class OfflineLister {
   private static final long LEAD_MILLIS = 3000;
 
-  /** No further region is started once an entry has this many batteries. */
+  /** No further region is started once an entry has taken this many batteries to read. */
   private static final int BATTERIES_PER_ENTRY = 20_000;
 
   private final Fleet fleet;
   private final MarketLedger ledger;
-  private long listedPeriod;
-  private int nextRegionIndex;
+  private final NavigableMap<Long, PeriodList> listByPeriod = new TreeMap<>();
+
+  /** What this leader has listed for one period. */
+  private static final class PeriodList {
+    final BitSet batteryIndexes = new BitSet();
+    final Int2LongMap enrolmentVersionByRegion = new Int2LongOpenHashMap();
+  }
 
   public OfflineLister(Fleet fleet, MarketLedger ledger) {
     this.fleet = fleet;
@@ -30,40 +40,71 @@ public final class OfflineLister {
 
   /** Returns the next entry that is due at {@code timeMillis}. The caller appends it. */
   public Optional<OfflineBatteries> takeNextEntry(long timeMillis) {
-    long period = ledger.getPeriod(timeMillis) + 1;
-    if (ledger.getPeriod(timeMillis + LEAD_MILLIS) < period || !ledger.hasBaselineRule(period)) {
+    long currentPeriod = ledger.getPeriod(timeMillis);
+    listByPeriod.headMap(currentPeriod).clear();
+    Optional<OfflineBatteries> entry =
+        ledger.getPeriod(timeMillis + LEAD_MILLIS) > currentPeriod
+            ? createEntry(currentPeriod + 1)
+            : Optional.empty();
+    return entry.or(() -> createEntry(currentPeriod));
+  }
+
+  private Optional<OfflineBatteries> createEntry(long period) {
+    if (!ledger.hasBaselineRule(period)) {
       return Optional.empty();
     }
-    if (period != listedPeriod) {
-      listedPeriod = period;
-      nextRegionIndex = 0;
-    }
+    PeriodList list = listByPeriod.computeIfAbsent(period, _ -> new PeriodList());
     var batteryIndexes = new IntArrayList();
-    while (nextRegionIndex < fleet.getRegionCount()
-        && batteryIndexes.size() < BATTERIES_PER_ENTRY) {
-      addOfflineBatteries(nextRegionIndex++, batteryIndexes);
+    var ownUseWatts = new IntArrayList();
+    int readCount = 0;
+    for (int index = 0;
+        index < fleet.getRegionCount() && readCount < BATTERIES_PER_ENTRY;
+        index++) {
+      long version = fleet.getRegion(index).getEnrolmentVersion();
+      if (list.enrolmentVersionByRegion.put(index, version) != version) {
+        readCount += addOfflineBatteries(index, period, list, batteryIndexes, ownUseWatts);
+      }
     }
     return batteryIndexes.isEmpty()
         ? Optional.empty()
         : Optional.of(
             new OfflineBatteries(
-                MarketLedger.LEADER_CALLER, period, batteryIndexes.toIntArray(), new int[0]));
+                MarketLedger.LEADER_CALLER,
+                period,
+                batteryIndexes.toIntArray(),
+                ownUseWatts.toIntArray()));
   }
 
-  /** Adds no more than settlement would count. */
-  private void addOfflineBatteries(int regionIndex, IntArrayList batteryIndexes) {
+  /** Adds no more than settlement could count, and returns the number of batteries that it read. */
+  private int addOfflineBatteries(
+      int regionIndex,
+      long period,
+      PeriodList list,
+      IntArrayList batteryIndexes,
+      IntArrayList ownUseWatts) {
     Region region = fleet.getRegion(regionIndex);
     var skippedOffsets = (BitSet) region.getReachableOffsets().clone();
     skippedOffsets.or(region.getVacatedOffsets());
     int batteryCount = region.getOffsetCount() - region.getVacatedOffsets().cardinality();
-    int maxSize =
-        batteryIndexes.size() + batteryCount / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY;
+    int remainingCount = batteryCount / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY;
+    long endSecond = ledger.getPeriodStart(period + 1).getEpochSecond();
+    int readCount = 0;
     for (int offset = skippedOffsets.nextClearBit(0);
-        offset < region.getOffsetCount() && batteryIndexes.size() < maxSize;
+        offset < region.getOffsetCount() && remainingCount > 0;
         offset = skippedOffsets.nextClearBit(offset + 1)) {
-      if (region.getStates()[offset] == RegionAvailability.OFFLINE) {
-        batteryIndexes.add(fleet.getBatteryIndex(regionIndex, offset));
+      int batteryIndex = fleet.getBatteryIndex(regionIndex, offset);
+      if (list.batteryIndexes.get(batteryIndex)) {
+        remainingCount--;
+      } else if (region.getStates()[offset] == RegionAvailability.OFFLINE) {
+        readCount++;
+        if (fleet.getBattery(batteryIndex).enrolledFromSecond() < endSecond) {
+          list.batteryIndexes.set(batteryIndex);
+          batteryIndexes.add(batteryIndex);
+          ownUseWatts.add(region.getOwnUse().getWatts(offset));
+          remainingCount--;
+        }
       }
     }
+    return readCount;
   }
 }

@@ -1,30 +1,35 @@
 package com.rubicell.dispatch.market;
 
+import com.rubicell.model.dispatch.Span;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 
-/** The telemetry of one region, as a test sets it. */
-final class FixedOutput implements BaselineMeter.Source {
-  long releasedWatts;
-  int reportingCount;
-  long lastSetpointMillis = -100_000;
-
-  @Override
-  public int getRegionCount() {
-    return 1;
-  }
+/** Telemetry and instructions of region 0, which a test sets. No other region reports. */
+final class FixedOutput implements OutputSource {
+  final List<Span> spans = new ArrayList<>();
+  OptionalLong releasedWatts = OptionalLong.empty();
 
   @Override
   public OptionalLong findReleasedWatts(int regionIndex) {
-    return reportingCount == 0 ? OptionalLong.empty() : OptionalLong.of(releasedWatts);
+    return regionIndex == 0 ? releasedWatts : OptionalLong.empty();
   }
 
   @Override
-  public int countReportingBatteries(int regionIndex) {
-    return reportingCount;
+  public boolean hasLevel(int regionIndex, Span span) {
+    return regionIndex == 0
+        && spans.stream()
+            .anyMatch(
+                level ->
+                    level.startMillis() < span.endMillis() && span.startMillis() < level.endMillis());
   }
 
   @Override
-  public long getLastSetpointMillis(int regionIndex) {
-    return lastSetpointMillis;
+  public long getLastInstructedMillis(int regionIndex, long timeMillis) {
+    return spans.stream()
+        .filter(level -> regionIndex == 0 && level.startMillis() <= timeMillis)
+        .mapToLong(level -> Math.min(level.endMillis(), timeMillis))
+        .max()
+        .orElse(0);
   }
 }

@@ -1,4 +1,5 @@
 package com.rubicell.dispatch.market;
+import com.rubicell.dispatch.fleet.Fleet;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -107,7 +108,8 @@ class MarketLeaderTest {
   private MarketLeader createLeader(MarketLedger ledger) {
     return new MarketLeader(
         ledger,
-        new BaselineMeter(new FixedOutput()),
+        new Fleet(Fleet.Snapshot.EMPTY),
+        new FixedOutput(),
         (entry, _) -> {
           entries.add(entry);
           return entries.size();

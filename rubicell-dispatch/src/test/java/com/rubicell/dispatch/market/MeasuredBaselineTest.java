@@ -1,4 +1,15 @@
 package com.rubicell.dispatch.market;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
+import java.util.OptionalLong;
+import java.util.Arrays;
+import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.model.dispatch.RegionAvailability;
+import com.rubicell.model.dispatch.Span;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.OwnUseEntry;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -19,26 +30,32 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * The baselines that a leader journals under {@code pay-as-instructed/4}, with periods of 100 s.
- */
+/** The baselines that a leader journals for region 0, with periods of 100 s. */
 class MeasuredBaselineTest {
   private final FixedOutput output = new FixedOutput();
+  private final Fleet fleet = new Fleet(Fleet.Snapshot.EMPTY);
   private final MarketLedger appliedLedger =
-      new MarketLedger(
-          100_000,
-          List.of(new RulesetEntry("test", 0, Ruleset.createDefault(4, 10).toCanonicalJson())),
-          MarketLedger.Snapshot.createEmpty(List.of()));
+      new MarketLedger(100_000, List.of(), MarketLedger.Snapshot.createEmpty(List.of()));
   private final List<MeasuredBaseline> entries = new ArrayList<>();
-  private MarketLeader leader = electLeader();
+  private MarketLeader leader;
   private long timeMillis;
+
+  @BeforeEach
+  void startLeader() {
+    fleet.applyEnrolment(new Enrolment("test", 0, List.of("north", "south"), 0, List.of()));
+    enrolBatteries(6);
+    selectVersion(5);
+  }
 
   @Test
   void journalsTheMeanOutputOnceForEachCoveredPeriod() {
-    runFor(20, 40_000, 1000);
-    runFor(5, 40_000, 3000);
+    enrolBatteries(39_994);
+    measureOwnUse(0, 40_000, 0);
+    runFor(20, 1000);
+    runFor(5, 3000);
     acceptInstruction(100);
     acceptInstruction(100);
+    runFor(110, 0);
 
     var expected = new Measurement(0, 2200, 14, 24);
     assertEquals(List.of(createEntry(0, expected), createEntry(1, expected)), entries);
@@ -55,12 +72,22 @@ class MeasuredBaselineTest {
   }
 
   @Test
+  void continuesTheMeanOfThePreviousLeader() {
+    runMeters(3600, 400);
+    leader = electLeader();
+    runFor(5, 0);
+    acceptInstruction(10);
+
+    assertEquals(2400, (double) getLastMeasurement().watts(), 120);
+  }
+
+  @Test
   void keepsALongMeasurementThroughAShortPauseUntilItIsStale() {
     runMeters(3600, 400);
     acceptInstruction(10);
     Measurement first = getLastMeasurement();
     for (int count = 1; count <= 40; count++) {
-      runFor(60, 6, 0);
+      runFor(60, 0);
       acceptInstruction(10);
       if (count <= 29) {
         assertEquals(first, getLastMeasurement());
@@ -70,22 +97,61 @@ class MeasuredBaselineTest {
     assertEquals(0, getLastMeasurement().watts());
   }
 
+  /** The first values arrive two seconds after the batteries begin to report. */
   @Test
-  void replacesALongMeasurementOfAPartOfTheFleet() {
-    runFor(300, 6, 600);
-    runFor(5, 60, 6000);
+  void addsNewBatteriesToALongMeasurementOnce() {
+    measureOwnUse(0, 6, 100);
+    runFor(300, 600);
+    enrolBatteries(54);
+    runFor(2, 6000);
+    measureOwnUse(6, 60, 100);
+    runFor(3, 6000);
     acceptInstruction(10);
 
     assertEquals(6000, getLastMeasurement().watts());
   }
 
   @Test
-  void measuresABookingsBaselineLaterIfTheRegionHasNotBeenIdle() {
-    output.lastSetpointMillis = 100_000;
-    runFor(10, 100, 0);
+  void measuresABookingsBaselineShortlyBeforeItStarts() {
+    runFor(20, 0);
+    acceptInstruction(450_000, 10);
+    runFor(431, 1000);
+
+    assertEquals(createEntry(4, new Measurement(0, 1000, 148, 448)), entries.getLast());
+  }
+
+  /** The move is planned during the instruction, and no leader runs when it takes effect. */
+  @ParameterizedTest
+  @CsvSource({"2, 410", "6, 0"})
+  void subtractsTheBatteriesThatWillLeave(int movedCount, long expectedWatts) {
+    measureOwnUse(0, 6, 100);
+    runFor(20, 610);
+    acceptInstruction(250);
+    runFor(20, 0);
+    int[] regionIndexes = new int[movedCount];
+    Arrays.fill(regionIndexes, 1);
+    fleet.planMove(
+        new BatteryMove(
+            "test", 1, List.of(), IntStream.range(0, movedCount).toArray(), regionIndexes));
+    runFor(2, 0);
+    assertEquals(List.of(610L, expectedWatts), List.of(getWatts(0), getWatts(1)));
+
+    timeMillis = 110_000;
+    var _ = fleet.applyDueChanges(1, 5);
+    leader = electLeader();
+    runFor(100, 0);
+    assertEquals(List.of(expectedWatts, expectedWatts), List.of(getWatts(1), getWatts(2)));
+  }
+
+  @Test
+  void measuresABookingsBaselineLaterIfItCannotBeReplacedAndTheRegionHasNotBeenIdle() {
+    selectVersion(4);
+    measureOwnUse(0, 6, 0);
+    output.spans.add(new Span(0, 100_000));
+    timeMillis = 1000;
+    runFor(10, 0);
     acceptInstruction(1_000_000, 100);
-    output.lastSetpointMillis = 100_000;
-    runFor(500, 100, 1000);
+    runFor(500, 1000);
 
     assertEquals(
         List.of(1000L),
@@ -95,31 +161,50 @@ class MeasuredBaselineTest {
             .toList());
   }
 
-  @Test
-  void journalsTheReleasedOutputIfTheRegionIsNeverIdleBeforeABooking() {
-    output.lastSetpointMillis = 1_000_000;
+  /** All six batteries are connected, and one battery's released output says nothing of the rest. */
+  @ParameterizedTest
+  @CsvSource({"4, 6", "5, 6", "4, 5", "5, 5"})
+  void usesTheStoredOwnUseOfARegionThatWasNeverIdleOnlyIfItIsComplete(int version, int knownCount) {
+    selectVersion(version);
+    byte[] states = new byte[6];
+    Arrays.fill(states, RegionAvailability.AVAILABLE);
+    fleet
+        .getRegion(0)
+        .applyAvailability(new RegionAvailability(0, IntStream.range(0, 6).toArray(), states));
+    measureOwnUse(0, knownCount, 700);
+    output.spans.add(new Span(0, 1_000_000));
+    timeMillis = 1000;
+    runFor(5, 700);
     acceptInstruction(1_000_000, 100);
-    runFor(1000, 100, 700);
+    runFor(1000, 700);
 
-    assertEquals(List.of(createEntry(10, new Measurement(0, 700, 898, 899))), entries);
+    assertEquals(
+        knownCount == 6 ? List.of(4200L) : List.of(),
+        entries.stream().map(entry -> entry.regions().getFirst().watts()).toList());
   }
 
   @Test
-  void leavesOutTheSecondsInWhichFewerBatteriesReported() {
-    runFor(20, 10, 100);
-    runFor(3, 100, 1000);
-    acceptInstruction(10);
+  void keepsAMeasurementFromBeforeTheBaselineRuleThroughAnElection() {
+    selectVersion(3);
+    appliedLedger.applyEntry(
+        new RulesetEntry("test", 2, Ruleset.createDefault(5, 10).toCanonicalJson()));
+    leader = electLeader();
+    runFor(70, 1000);
+    acceptInstruction(130);
+    runFor(40, 0);
+    leader = electLeader();
+    acceptInstruction(200_000, 10);
 
-    assertEquals(List.of(createEntry(0, new Measurement(0, 1000, 18, 22))), entries);
+    assertEquals(1000, getWatts(2));
   }
 
   @Test
   void keepsTheMeasurementFromBeforeTheInstructionsThroughAnElection() {
-    runFor(20, 100, 1000);
+    runFor(20, 1000);
     acceptInstruction(70);
-    runFor(80, 100, 0);
+    runFor(80, 0);
     leader = electLeader();
-    runFor(30, 100, 0);
+    runFor(30, 0);
     acceptInstruction(10);
 
     var expected = new Measurement(0, 1000, 0, 19);
@@ -128,11 +213,11 @@ class MeasuredBaselineTest {
 
   @Test
   void measuresAgainOnceTheBatteriesHaveRecovered() {
-    runFor(20, 100, 1000);
+    runFor(20, 1000);
     acceptInstruction(10);
-    runFor(81, 100, 4000);
+    runFor(81, 4000);
     leader = electLeader();
-    output.reportingCount = 0;
+    output.releasedWatts = OptionalLong.empty();
     acceptInstruction(10);
 
     assertEquals(createEntry(1, new Measurement(0, 4000, 73, 99)), entries.getLast());
@@ -140,11 +225,11 @@ class MeasuredBaselineTest {
 
   @Test
   void journalsTheLaterPeriodsOfALongInstructionFiftyPeriodsAhead() {
-    runFor(20, 100, 1000);
+    runFor(20, 1000);
     acceptInstruction(5200);
     assertEquals(51, entries.size());
     leader = electLeader();
-    runFor(500, 100, 0);
+    runFor(500, 0);
 
     var expected = new Measurement(0, 1000, 0, 19);
     assertEquals(
@@ -154,7 +239,7 @@ class MeasuredBaselineTest {
 
   @Test
   void journalsOneEntryForADistantBookingAndLeavesEarlierPeriodsOpen() {
-    runFor(20, 100, 1000);
+    runFor(20, 1000);
     acceptInstruction(10_000_000, 3000);
     acceptInstruction(10_500_000, 100);
 
@@ -185,15 +270,46 @@ class MeasuredBaselineTest {
     return entries.getLast().regions().getFirst();
   }
 
+  private long getWatts(long period) {
+    return appliedLedger.getRegion(0).findFixedMeasurement(period).orElseThrow().watts();
+  }
+
+  private void selectVersion(int version) {
+    appliedLedger.applyEntry(
+        new RulesetEntry("test", 0, Ruleset.createDefault(version, 10).toCanonicalJson()));
+    leader = electLeader();
+  }
+
+  private void enrolBatteries(int count) {
+    int firstIndex = fleet.getBatteryCount();
+    var rating = new BatteryRating(5000, 5000, 13_500, "");
+    fleet.applyEnrolment(
+        new Enrolment(
+            "test",
+            0,
+            List.of(),
+            firstIndex,
+            IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> new Enrolment.Battery("b" + index, 0, 0, rating))
+                .toList()));
+  }
+
+  private void measureOwnUse(int startOffset, int endOffset, int watts) {
+    int[] offsets = IntStream.range(startOffset, endOffset).toArray();
+    int[] values = new int[offsets.length];
+    Arrays.fill(values, watts);
+    fleet.applyOwnUse(
+        new OwnUseEntry(List.of(OwnUseEntry.Region.encodeRows(0, offsets, values, offsets.length))));
+  }
+
   private void runMeters(int stepJoules, int durationSeconds) {
     for (int second = 0; second < durationSeconds; second++) {
-      runFor(1, 6, 6L * stepJoules * (400 * (second + 1) / stepJoules - 400 * second / stepJoules));
+      runFor(1, 6L * stepJoules * (400 * (second + 1) / stepJoules - 400 * second / stepJoules));
     }
   }
 
-  private void runFor(int durationSeconds, int reportingCount, long releasedWatts) {
-    output.reportingCount = reportingCount;
-    output.releasedWatts = releasedWatts;
+  private void runFor(int durationSeconds, long releasedWatts) {
+    output.releasedWatts = OptionalLong.of(releasedWatts);
     for (long endMillis = timeMillis + durationSeconds * 1000L;
         timeMillis < endMillis;
         timeMillis += 20) {
@@ -222,16 +338,19 @@ class MeasuredBaselineTest {
             List.of(new RegionSplit(0, watts, new byte[2], List.of(new byte[0]))));
     leader.prepareDecision(instruction, timeMillis);
     appliedLedger.applyEntry(instruction);
-    output.lastSetpointMillis = instruction.getEndMillis();
+    output.spans.add(instruction.getSpan());
   }
 
   private MarketLeader electLeader() {
     return new MarketLeader(
         appliedLedger,
-        new BaselineMeter(output),
+        fleet,
+        output,
         (entry, _) -> {
           appliedLedger.applyEntry(entry);
-          entries.add((MeasuredBaseline) entry);
+          if (entry instanceof MeasuredBaseline baseline) {
+ entries.add(baseline);
+}
           return entries.size();
         });
   }

@@ -1,4 +1,5 @@
 package com.rubicell.dispatch.market;
+import com.rubicell.model.dispatch.OwnUseEntry;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,16 +22,18 @@ class OfflineListerTest {
   private final Fleet fleet = createFleet();
 
   @Test
-  void listsATenthOfEachRegionOnceShortlyBeforeThePeriod() {
+  void listsATenthOfEachRegionOnceAfterAnElectionAndShortlyBeforeEachPeriod() {
     setState(0, RegionAvailability.SLOW_LINK, IntStream.range(0, 19));
     setState(1, RegionAvailability.SLOW_LINK, IntStream.range(0, 5));
     OfflineLister lister = createLister(fleet, 4);
 
+    assertEquals(0, lister.takeNextEntry(50_000).orElseThrow().period());
     assertEquals(Optional.empty(), lister.takeNextEntry(96_999));
     OfflineBatteries entry = lister.takeNextEntry(97_000).orElseThrow();
     assertEquals(1, entry.period());
     assertArrayEquals(new int[] {38, 11, 13}, entry.batteryIndexes());
     assertEquals(Optional.empty(), lister.takeNextEntry(97_020));
+    assertEquals(Optional.empty(), lister.takeNextEntry(100_020));
     assertEquals(Optional.empty(), createLister(fleet, 3).takeNextEntry(97_000));
   }
 
@@ -46,6 +49,43 @@ class OfflineListerTest {
           new int[] {0},
           createLister(current, 4).takeNextEntry(199_000).orElseThrow().batteryIndexes());
     }
+  }
+
+  @Test
+  void givesEachBatteryItsOwnUse() {
+    setState(1, RegionAvailability.SLOW_LINK, IntStream.range(0, 20));
+    fleet.applyOwnUse(
+        new OwnUseEntry(List.of(OwnUseEntry.Region.encodeRows(0, new int[] {1}, new int[] {-700}, 1))));
+
+    OfflineBatteries entry = createLister(fleet, 5).takeNextEntry(97_000).orElseThrow();
+    assertArrayEquals(new int[] {0, 2}, entry.batteryIndexes());
+    assertArrayEquals(new int[] {0, -700}, entry.ownUseWatts());
+  }
+
+  @Test
+  void listsNewBatteriesAtOnceUnlessTheyAreEnrolledFromALaterPeriod() {
+    setState(0, RegionAvailability.SLOW_LINK, IntStream.range(0, 20));
+    setState(1, RegionAvailability.SLOW_LINK, IntStream.range(0, 20));
+    OfflineLister lister = createLister(fleet, 5);
+    enrolBatteries(10, 100);
+    assertEquals(Optional.empty(), lister.takeNextEntry(50_000));
+
+    enrolBatteries(2, 50);
+    assertArrayEquals(new int[] {50, 51}, lister.takeNextEntry(50_020).orElseThrow().batteryIndexes());
+  }
+
+  private void enrolBatteries(int count, long fromSecond) {
+    int firstIndex = fleet.getBatteryCount();
+    var rating = new BatteryRating(5000, 5000, 13_500, "");
+    fleet.applyEnrolment(
+        new Enrolment(
+            "test",
+            fromSecond,
+            List.of(),
+            firstIndex,
+            IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> new Enrolment.Battery("b" + index, 0, 0, rating))
+                .toList()));
   }
 
   private void setState(int regionIndex, byte state, IntStream offsets) {

@@ -1,0 +1,22 @@
+package com.rubicell.dispatch.market;
+
+import com.rubicell.model.dispatch.Span;
+import java.util.OptionalLong;
+
+/** What the leader knows of its regions' output and instructions. */
+public interface OutputSource {
+  /**
+   * Returns the output without setpoints, with the stored own use of each battery that does not
+   * report. It is empty if none reports.
+   */
+  OptionalLong findReleasedWatts(int regionIndex);
+
+  /** Returns whether an instruction is or will be in force during a part of {@code span}. */
+  boolean hasLevel(int regionIndex, Span span);
+
+  /**
+   * Returns the last time until {@code timeMillis} at which the region followed an instruction. It
+   * may be 0 if an earlier call has returned that time.
+   */
+  long getLastInstructedMillis(int regionIndex, long timeMillis);
+}

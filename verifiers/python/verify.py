@@ -181,7 +181,9 @@ def print_report(report: JsonObject, bundle_count: int, has_checkpoint: bool) ->
     for claim in report["mismatched_baselines"]:
         print(
             "Baseline mismatch: the baseline of {power_w} W for region {region_id} in period {period} is not its output"
-            " without instructions in the Unix seconds {start_s} to {last_s}.".format(last_s=int(claim["end_s"]) - 1, **claim)
+            " without instructions in the Unix seconds {start_s} to {last_s}, or is outdated.".format(
+                last_s=int(claim["end_s"]) - 1, **claim
+            )
         )
     if "receipts" in report:
         print_receipts(report["receipts"])

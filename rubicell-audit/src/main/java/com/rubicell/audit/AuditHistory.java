@@ -68,15 +68,17 @@ final class AuditHistory {
       Map<Long, String> sealHashes,
       List<ExpectedRevision> expectedRevisions,
       List<BaselineAudit.Claim> mismatchedBaselines,
+      List<BaselineAudit.Claim> openBaselines,
       List<Finding> findings) {
     static final Snapshot EMPTY =
-        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of(), List.of());
+        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   private final NavigableMap<Long, Period> periods;
   private final Map<Long, String> sealHashes;
   private final List<ExpectedRevision> expectedRevisions;
   private final Set<BaselineAudit.Claim> mismatchedBaselines;
+  private final Set<BaselineAudit.Claim> openBaselines;
   private final Set<Finding> findings;
   private int periodSeconds;
 
@@ -86,6 +88,7 @@ final class AuditHistory {
     sealHashes = new TreeMap<>(snapshot.sealHashes());
     expectedRevisions = new ArrayList<>(snapshot.expectedRevisions());
     mismatchedBaselines = new LinkedHashSet<>(snapshot.mismatchedBaselines());
+    openBaselines = new LinkedHashSet<>(snapshot.openBaselines());
     findings = new LinkedHashSet<>(snapshot.findings());
   }
 
@@ -97,6 +100,7 @@ final class AuditHistory {
         sealHashes,
         expectedRevisions,
         List.copyOf(mismatchedBaselines),
+        List.copyOf(openBaselines),
         List.copyOf(findings));
   }
 
@@ -105,9 +109,30 @@ final class AuditHistory {
     return findings;
   }
 
-  /** Returns the modifiable set of the measured baselines that the readings contradict. */
-  Set<BaselineAudit.Claim> getMismatchedBaselines() {
-    return mismatchedBaselines;
+  /** Returns the measured baselines that the readings contradict. */
+  List<BaselineAudit.Claim> getMismatchedBaselines() {
+    return List.copyOf(mismatchedBaselines);
+  }
+
+  /** Lists the periods with a baseline whose verdict a revision of {@code period} can change. */
+  List<Long> listOpenBaselinePeriods(long period) {
+    return openBaselines.stream()
+        .filter(claim -> claim.streamComparedPeriods(periodSeconds).anyMatch(other -> other == period))
+        .map(BaselineAudit.Claim::period)
+        .distinct()
+        .toList();
+  }
+
+  /** Replaces any earlier verdict on the same claim. */
+  void recordJudgement(BaselineAudit.Judgement judgement) {
+    mismatchedBaselines.remove(judgement.claim());
+    openBaselines.remove(judgement.claim());
+    if (judgement.verdict() == BaselineAudit.Verdict.MISMATCH) {
+      mismatchedBaselines.add(judgement.claim());
+    }
+    if (!judgement.isFinal()) {
+      openBaselines.add(judgement.claim());
+    }
   }
 
   /** Returns the verified periods, which are consecutive. */

@@ -1,4 +1,6 @@
 package com.rubicell.audit;
+import java.util.function.LongFunction;
+import java.io.UncheckedIOException;
 
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.Checkpoint;
@@ -295,7 +297,7 @@ final class Auditor {
             settings.pinnedRulesets(),
             Verification.getDefaultThreadCount(),
             new BundleVerifier.Coverage(false, checksReceipts),
-            baselineAudit);
+            /* checksBaselines= */ false);
     ReplayedBundle bundle = verifier.verifyBundle(bundleDirectory);
     Statement statement = bundle.statement();
     if (statement.period() != listed.period() || statement.revision() != listed.revision()) {
@@ -328,54 +330,75 @@ final class Auditor {
     if (verified != null) {
       check = checksReceipts ? verified.receipts().mergeComparison(check) : verified.receipts();
     }
-    List<BaselineAudit.Claim> mismatchedBaselines = checkBaselines(client, statement);
+    List<BaselineAudit.Judgement> judgements = checkBaselines(client, bundleDirectory, bundle);
     List<AuditHistory.Finding> findings =
         verified == null ? checkDerivedBaselines(client, bundle) : List.of();
     checkpoints.addOwnCheckpoint(signedCheckpoint);
     history.addBundle(bundle, check);
     history.getFindings().addAll(findings);
     bundle.inputs().meterCorrections().getEntries().forEach(this::recordMeterCorrection);
-    history.getMismatchedBaselines().addAll(mismatchedBaselines);
+    judgements.forEach(history::recordJudgement);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
   }
 
-  /** Downloads again each verified period whose readings a measured baseline needs. */
-  private List<BaselineAudit.Claim> checkBaselines(StatementClient client, Statement statement)
-      throws IOException {
-    List<BaselineAudit.Claim> claims = baselineAudit.addClaims(statement);
-    for (long period : baselineAudit.listMissingPeriods(claims)) {
-      AuditHistory.Period verified = periods.get(period);
-      if (verified != null) {
-        Path bundleDirectory = directory.getBundleDirectory(period + "-r0");
-        client.exportBundle(period, 0, bundleDirectory);
-        var replay = new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount());
-        ReplayedBundle bundle = replay.replayStatement();
-        if (!bundle
-            .claims()
-            .getLast()
-            .statementDigest()
-            .toHex()
-            .equals(verified.digests().getFirst())) {
-          throw new VerificationException(
-              Statement.FILE_NAME,
-              "forked history: revision 0 of period " + period + " has changed");
-        }
-        baselineAudit.examineBundle(replay, bundle);
+  /**
+   * Judges the measured baselines of a new period. After a correction it judges again those that
+   * lacked or contradicted that period's readings.
+   */
+  private List<BaselineAudit.Judgement> checkBaselines(
+      StatementClient client, Path bundleDirectory, ReplayedBundle bundle) throws IOException {
+    long period = bundle.statement().period();
+    var source =
+        new BaselineAudit.Source(
+            new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount()), bundle);
+    LongFunction<Optional<BaselineAudit.Source>> sourceFinder =
+        other -> other == period ? Optional.of(source) : downloadLatestRevision(client, other);
+    List<Long> claimPeriods =
+        !periods.containsKey(period)
+            ? List.of(period)
+            : bundle.statement().revision() > 0 ? history.listOpenBaselinePeriods(period) : List.of();
+    var judgements = new ArrayList<BaselineAudit.Judgement>();
+    try {
+      for (long claimPeriod : claimPeriods) {
+        judgements.addAll(
+            baselineAudit.judgeClaims(sourceFinder.apply(claimPeriod).orElseThrow(), sourceFinder));
+      }
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    for (BaselineAudit.Judgement judgement : judgements) {
+      if (judgement.verdict() == BaselineAudit.Verdict.UNCHECKED) {
+        output.printf(
+            "No verified period has the readings of the baseline of region %s in period %s.%n",
+            judgement.claim().regionId(), judgement.claim().period());
       }
     }
-    var mismatches = new ArrayList<BaselineAudit.Claim>();
-    for (BaselineAudit.Claim claim : claims) {
-      switch (baselineAudit.judgeClaim(claim, statement.periodSeconds())) {
-        case MATCH -> {}
-        case MISMATCH -> mismatches.add(claim);
-        case UNCHECKED ->
-            output.printf(
-                "No verified period has the readings of the baseline of region %s in period %s.%n",
-                claim.regionId(), claim.period());
-      }
+    return judgements;
+  }
+
+  /** Downloads the latest verified revision of a period again, if it has one. */
+  private Optional<BaselineAudit.Source> downloadLatestRevision(
+      StatementClient client, long period) {
+    AuditHistory.Period verified = periods.get(period);
+    if (verified == null) {
+      return Optional.empty();
     }
-    return mismatches;
+    int revision = verified.digests().size() - 1;
+    Path bundleDirectory = directory.getBundleDirectory(period + "-r" + revision);
+    try {
+      client.exportBundle(period, revision, bundleDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    var replay = new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount());
+    ReplayedBundle bundle = replay.replayStatement();
+    if (!bundle.claims().getLast().statementDigest().toHex().equals(verified.digests().getLast())) {
+      throw new VerificationException(
+          Statement.FILE_NAME,
+          "forked history: revision " + revision + " of period " + period + " has changed");
+    }
+    return Optional.of(new BaselineAudit.Source(replay, bundle));
   }
 
   private List<AuditHistory.Finding> checkDerivedBaselines(

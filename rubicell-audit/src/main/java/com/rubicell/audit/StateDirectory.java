@@ -58,6 +58,7 @@ final class StateDirectory implements AutoCloseable {
       }
       if (document instanceof ObjectNode object) {
         object.withArrayProperty("mismatched_baselines");
+        object.withArrayProperty("open_baselines");
         object.withArrayProperty("findings");
       }
       var snapshot =

@@ -28,7 +28,7 @@ class AuditHistoryTest {
               PERIOD_SECONDS,
               Map.of(PERIOD, createPeriod(1, "a")),
               Map.of(),
-              List.of(),
+              List.of(), List.of(),
               List.of(),
               List.of()));
 

@@ -46,7 +46,7 @@ class AuditStatementsCommandTest {
                   1800,
                   Map.of(period, verified),
                   Map.of(),
-                  List.of(),
+                  List.of(), List.of(),
                   List.of(),
                   List.of())));
     }

@@ -1,4 +1,6 @@
 package com.rubicell.audit;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
@@ -60,6 +62,27 @@ class AuditAlarmTest {
     }
     assertEquals(1, publisher.runAudit("--accept-baseline=" + PERIOD).exitCode());
     assertEquals(0, publisher.runAudit("--accept-baseline=" + (PERIOD + 1)).exitCode());
+  }
+
+  /** The second battery exports 3 kW, and sends its readings after the first audit. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0, 1", "4000, 1, 0"})
+  void judgesAMeasurementAgainWhenItsReadingsArrive(long watts, int firstExitCode, int lastExitCode)
+      throws IOException {
+    publisher.journals.enrolBatteries("north", 0, 1, 0);
+    publishMeasurement(watts);
+    AuditResult result = publisher.runAudit();
+    assertEquals(firstExitCode, result.exitCode(), result.output());
+
+    var batch = new ReadingBatchBuilder();
+    for (int second = 0; second < 40; second++) {
+      batch.addReading(1, second, 3000, 0);
+    }
+    publisher.journals.appendReadings(0, PERIOD, batch.encode());
+    publisher.publishPeriods(PERIOD + 2);
+
+    result = publisher.runAudit();
+    assertEquals(lastExitCode, result.exitCode(), result.output());
   }
 
   @Test

@@ -1,44 +1,65 @@
 package com.rubicell.verifier;
 
-import com.rubicell.journal.EntryHeader;
-import com.rubicell.model.reading.ReadingBatch;
+import static java.util.Objects.requireNonNull;
+
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.algorithm.PeriodInterval;
-import com.rubicell.settlement.period.PeriodFleet;
+import com.rubicell.settlement.algorithm.RegionBaseline;
+import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.ReplayedBundle;
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the measured baselines of statements with the readings of the seconds that they name, as
- * in docs/spec/bundles.md. Those are often in another period's bundle. Not thread-safe.
+ * Compares the measured baselines of statements with the readings of the seconds that they name,
+ * and checks their age, as in docs/spec/bundles.md. That evidence is often in another period's
+ * bundle. Not thread-safe.
  */
 public final class BaselineAudit {
-  private static final int TELEMETRY_AGE_SECONDS = 2;
-  private static final int COMMIT_DELAY_SECONDS = 10;
+  /** A region that has been without an instruction for this long has a newer measurement. */
+  private static final int MAX_AGE_SECONDS = 600;
 
-  /** A second allows 1/20 of its readings' magnitudes, and the share of the missing ones. */
-  private static final int MARGIN_DIVISOR = 20;
+  /**
+   * The batteries of each final match of the last statement. A region that is instructed without a
+   * pause repeats its measurement, whose bundle is then not read again.
+   */
+  private Map<Claim, int[]> batteriesByMatch = Map.of();
 
-  private final Map<Measurement, Evidence> evidenceByMeasurement = new HashMap<>();
+  /** For recent periods and by region index, the end of the last instruction in it, or 0. */
+  private final NavigableMap<Long, long[]> instructedMillisByPeriod = new TreeMap<>();
 
   /** A measured baseline that the statement of {@code period} uses. */
   public record Claim(long period, String regionId, long powerW, long startS, long endS) {
     public String describeMismatch() {
-      return "the baseline of %s W for region %s in period %s is not its output without instructions in the Unix seconds %s to %s"
+      return "the baseline of %s W for region %s in period %s is not its output without instructions in the Unix seconds %s to %s, or is outdated"
           .formatted(powerW, regionId, period, startS, endS - 1);
+    }
+
+    /** Returns the periods that hold a compared second. */
+    public LongStream streamComparedPeriods(int periodSeconds) {
+      return LongStream.rangeClosed(
+          Math.floorDiv(getFirstComparedSecond(), periodSeconds),
+          Math.floorDiv(endS + BaselineEvidence.TELEMETRY_AGE_SECONDS - 1, periodSeconds));
+    }
+
+    long getFirstComparedSecond() {
+      return startS - BaselineEvidence.TELEMETRY_AGE_SECONDS;
+    }
+
+    private Claim withoutPeriod() {
+      return new Claim(0, regionId, powerW, startS, endS);
     }
   }
 
@@ -49,186 +70,136 @@ public final class BaselineAudit {
     UNCHECKED
   }
 
-  private record Measurement(String regionId, long startSecond, long endSecond) {
-    long getFirstComparedSecond() {
-      return startSecond - TELEMETRY_AGE_SECONDS;
-    }
+  /** Unless {@code isFinal}, a later revision of a compared period can change the verdict. */
+  public record Judgement(Claim claim, Verdict verdict, boolean isFinal) {}
 
-    long getLastComparedSecond() {
-      return endSecond + TELEMETRY_AGE_SECONDS - 1;
-    }
+  /** A verified bundle, and a reader of its files. */
+  public record Source(BundleReplay replay, ReplayedBundle bundle) {}
 
-    boolean comparesEntry(EntryHeader header) {
-      long second = Math.floorDiv(header.timeMillis(), PeriodInterval.MILLIS_PER_SECOND);
-      return second >= getFirstComparedSecond()
-          && second <= getLastComparedSecond() + COMMIT_DELAY_SECONDS;
+  /**
+   * Judges the claims of a statement, in its order.
+   *
+   * @param earlierSourceFinder returns the latest verified revision of an earlier period
+   */
+  public List<Judgement> judgeClaims(
+      Source source, LongFunction<Optional<Source>> earlierSourceFinder) {
+    PeriodInputs inputs = source.bundle().inputs();
+    long period = inputs.interval().period();
+    int periodSeconds = inputs.interval().seconds();
+    instructedMillisByPeriod.headMap(period - MAX_AGE_SECONDS / periodSeconds - 1).clear();
+    instructedMillisByPeriod.put(period, listInstructedMillis(inputs));
+    Map<Claim, Long> lastUseSecondByClaim = listClaims(source.bundle());
+    if (lastUseSecondByClaim.isEmpty()) {
+      return List.of();
     }
+    LongFunction<Optional<Source>> sourceFinder =
+        other -> other == period ? Optional.of(source) : earlierSourceFinder.apply(other);
+    var comparison = new BaselineComparison(inputs, sourceFinder);
+    int[][] batteries = comparison.listBatteries();
+    Map<Claim, Judgement> judgements = new HashMap<>();
+    List<Claim> openClaims = new ArrayList<>();
+    for (Claim claim : lastUseSecondByClaim.keySet()) {
+      int[] members = batteries[inputs.fleet().regionIds().indexOf(claim.regionId())];
+      if (members.length == 0) {
+        judgements.put(
+            claim, new Judgement(claim, claim.powerW() == 0 ? Verdict.MATCH : Verdict.MISMATCH, true));
+      } else if (claim.streamComparedPeriods(periodSeconds).anyMatch(other -> other > period)) {
+        judgements.put(claim, new Judgement(claim, Verdict.MISMATCH, true));
+      } else if (Arrays.equals(members, batteriesByMatch.get(claim.withoutPeriod()))) {
+        judgements.put(claim, new Judgement(claim, Verdict.MATCH, true));
+      } else {
+        openClaims.add(claim);
+      }
+    }
+    for (boolean isTimely : new boolean[] {true, false}) {
+      judgements.putAll(comparison.judgeClaims(openClaims, isTimely));
+      openClaims.removeIf(claim -> requireNonNull(judgements.get(claim)).isFinal());
+    }
+    batteriesByMatch = new HashMap<>();
+    List<Judgement> results = new ArrayList<>();
+    lastUseSecondByClaim.forEach(
+        (claim, useSecond) -> {
+          int region = inputs.fleet().regionIds().indexOf(claim.regionId());
+          Judgement judgement = requireNonNull(judgements.get(claim));
+          if (judgement.verdict() == Verdict.MATCH && judgement.isFinal()) {
+            batteriesByMatch.put(claim.withoutPeriod(), batteries[region]);
+          }
+          Verdict age =
+              inputs.ruleset().hasOwnUseRule()
+                      && batteries[region].length > 0
+                      && claim.endS() + MAX_AGE_SECONDS < useSecond
+                  ? judgeOldClaim(inputs, region, useSecond, sourceFinder)
+                  : Verdict.MATCH;
+          results.add(
+              age == Verdict.MATCH || judgement.verdict() == Verdict.MISMATCH
+                  ? judgement
+                  : new Judgement(claim, age, age == Verdict.MISMATCH || judgement.isFinal()));
+        });
+    return results;
   }
 
-  private static final class Evidence {
-    private final NavigableSet<Long> missingPeriods = new TreeSet<>();
-    private boolean wasInstructed;
-    private @Nullable BigInteger minWatts;
-    private @Nullable BigInteger maxWatts;
-  }
-
-  /** One measurement's readings in one period, by second offset. */
-  private record SecondSums(
-      Measurement measurement, long[] counts, long[] joules, long[] magnitudes) {
-    SecondSums(Measurement measurement, int periodSeconds) {
-      this(measurement, new long[periodSeconds], new long[periodSeconds], new long[periodSeconds]);
+  /** Returns the claims, each with the last Unix second from which the statement uses it. */
+  private static Map<Claim, Long> listClaims(ReplayedBundle bundle) {
+    Map<Claim, Long> claims = new LinkedHashMap<>();
+    PeriodInputs inputs = bundle.inputs();
+    if (inputs.assessmentPlan().isEmpty()) {
+      return claims;
     }
-  }
-
-  /** Returns the statement's claims, and notes the periods whose readings they need. */
-  public List<Claim> addClaims(Statement statement) {
-    var claims = new ArrayList<Claim>();
-    for (Statement.Region region : statement.regions()) {
-      Statement.BaselineMeasurement measured =
-          region.assessment() == null ? null : region.assessment().measuredBaseline();
-      if (measured != null) {
-        claims.add(
+    for (Statement.Region region : bundle.statement().regions()) {
+      int regionIndex = inputs.fleet().regionIds().indexOf(region.regionId());
+      for (RegionBaseline.Step step :
+          inputs.assessmentPlan().get().getBaseline(regionIndex).getSteps()) {
+        Measurement measurement = step.measurement();
+        claims.put(
             new Claim(
-                statement.period(),
+                inputs.interval().period(),
                 region.regionId(),
-                measured.powerW(),
-                measured.startS(),
-                measured.endS()));
-        evidenceByMeasurement.computeIfAbsent(
-            toMeasurement(claims.getLast()),
-            measurement -> createEvidence(measurement, statement.periodSeconds()));
+                measurement.watts(),
+                measurement.startSecond(),
+                measurement.endSecond()),
+            inputs.interval().getStartSecond() + step.startOffset());
       }
     }
     return claims;
   }
 
-  /** Returns the periods whose bundles {@code claims} still need. */
-  public NavigableSet<Long> listMissingPeriods(Collection<Claim> claims) {
-    var periods = new TreeSet<Long>();
-    claims.forEach(claim -> periods.addAll(getEvidence(toMeasurement(claim)).missingPeriods));
-    return periods;
-  }
-
-  /** Reads from a verified bundle what the claims so far need of its period. */
-  public void examineBundle(BundleReplay replay, ReplayedBundle bundle) {
-    PeriodFleet fleet = bundle.inputs().fleet();
-    PeriodInterval interval = bundle.inputs().interval();
-    Map<Integer, List<SecondSums>> sumsByRegion = new HashMap<>();
-    Set<Measurement> measurements = new HashSet<>();
-    evidenceByMeasurement.forEach(
-        (measurement, evidence) -> {
-          int region = fleet.regionIds().indexOf(measurement.regionId());
-          if (evidence.missingPeriods.remove(interval.period()) && region >= 0) {
-            measurements.add(measurement);
-            sumsByRegion
-                .computeIfAbsent(region, _ -> new ArrayList<>())
-                .add(new SecondSums(measurement, interval.seconds()));
-          }
-        });
-    if (measurements.isEmpty()) {
-      return;
-    }
-    replay.readFirstRevisionReadings(
-        bundle,
-        header -> measurements.stream().anyMatch(measurement -> measurement.comparesEntry(header)),
-        (header, batch) -> addReadings(header, batch, fleet, sumsByRegion));
-    long[] batteryCounts = new long[fleet.regionIds().size()];
-    for (int battery = 0; battery < fleet.getBatteryCount(); battery++) {
-      batteryCounts[fleet.regionIndexes()[battery]] +=
-          Integer.signum(fleet.expectedReadingCounts()[battery]);
-    }
-    sumsByRegion.forEach(
-        (region, list) ->
-            list.forEach(sums -> addEvidence(bundle, region, batteryCounts[region], sums)));
-  }
-
-  public Verdict judgeClaim(Claim claim, int periodSeconds) {
-    Evidence evidence = getEvidence(toMeasurement(claim));
-    if (evidence.wasInstructed
-        || claim.endS() + TELEMETRY_AGE_SECONDS > (claim.period() + 1) * periodSeconds) {
-      return Verdict.MISMATCH;
-    }
-    if (!evidence.missingPeriods.isEmpty()
-        || evidence.minWatts == null
-        || evidence.maxWatts == null) {
-      return Verdict.UNCHECKED;
-    }
-    var watts = BigInteger.valueOf(claim.powerW());
-    return watts.compareTo(evidence.minWatts) >= 0 && watts.compareTo(evidence.maxWatts) <= 0
-        ? Verdict.MATCH
-        : Verdict.MISMATCH;
-  }
-
-  private static void addReadings(
-      EntryHeader header,
-      ReadingBatch batch,
-      PeriodFleet fleet,
-      Map<Integer, List<SecondSums>> sumsByRegion) {
-    int currentRegion = -1;
-    List<SecondSums> targets = List.of();
-    for (int offset = 0; offset < batch.getReadingCount() && !batch.isEarly(); offset++) {
-      int region = fleet.regionIndexes()[batch.getBatteryIndexes()[offset]];
-      if (region != currentRegion) {
-        currentRegion = region;
-        targets =
-            sumsByRegion.getOrDefault(region, List.of()).stream()
-                .filter(sums -> sums.measurement().comparesEntry(header))
-                .toList();
+  /** An old measurement is the latest one only if the region has been instructed recently. */
+  private Verdict judgeOldClaim(
+      PeriodInputs inputs, int region, long useSecond, LongFunction<Optional<Source>> sourceFinder) {
+    PeriodInterval interval = inputs.interval();
+    long fromMillis = (useSecond - MAX_AGE_SECONDS) * PeriodInterval.MILLIS_PER_SECOND;
+    long lastMillis = findInstructedMillis(inputs, region, interval.clampToOffset(useSecond));
+    long firstPeriod = Math.floorDiv(useSecond - MAX_AGE_SECONDS, interval.seconds());
+    for (long period = interval.period() - 1; lastMillis == 0 && period >= firstPeriod; period--) {
+      long[] instructedMillis =
+          instructedMillisByPeriod.computeIfAbsent(
+              period,
+              earlier ->
+                  sourceFinder
+                      .apply(earlier)
+                      .map(source -> listInstructedMillis(source.bundle().inputs()))
+                      .orElse(null));
+      if (instructedMillis == null) {
+        return Verdict.UNCHECKED;
       }
-      int second = batch.getSecondOffsets()[offset];
-      long joules = batch.getEnergyJoules()[offset];
-      for (SecondSums sums : targets) {
-        sums.counts()[second]++;
-        sums.joules()[second] += joules;
-        sums.magnitudes()[second] += Math.abs(joules);
-      }
+      lastMillis = region < instructedMillis.length ? instructedMillis[region] : 0;
     }
+    return lastMillis > fromMillis ? Verdict.MATCH : Verdict.MISMATCH;
   }
 
-  private void addEvidence(ReplayedBundle bundle, int region, long batteryCount, SecondSums sums) {
-    PeriodInterval interval = bundle.inputs().interval();
-    Measurement measurement = sums.measurement();
-    Evidence evidence = getEvidence(measurement);
-    long fromMillis = interval.toMillis(interval.clampToOffset(measurement.startSecond()));
-    long toMillis = interval.toMillis(interval.clampToOffset(measurement.endSecond()));
-    evidence.wasInstructed |=
-        bundle.inputs().schedules().get(region).instructions().stream()
-            .anyMatch(
-                instruction ->
-                    !instruction.isCease() && instruction.isInForceDuring(fromMillis, toMillis));
-    int endSecond = interval.clampToOffset(measurement.getLastComparedSecond() + 1);
-    for (int second = interval.clampToOffset(measurement.getFirstComparedSecond());
-        second < endSecond;
-        second++) {
-      long count = sums.counts()[second];
-      if (count > 0 && 2 * count >= batteryCount) {
-        long weight = Math.max(MARGIN_DIVISOR * (batteryCount - count) + count, count);
-        BigInteger margin =
-            BigInteger.valueOf(sums.magnitudes()[second])
-                .multiply(BigInteger.valueOf(weight))
-                .divide(BigInteger.valueOf(MARGIN_DIVISOR * count));
-        BigInteger minWatts = BigInteger.valueOf(sums.joules()[second]).subtract(margin);
-        BigInteger maxWatts = BigInteger.valueOf(sums.joules()[second]).add(margin);
-        evidence.minWatts = minWatts.min(Objects.requireNonNullElse(evidence.minWatts, minWatts));
-        evidence.maxWatts = maxWatts.max(Objects.requireNonNullElse(evidence.maxWatts, maxWatts));
-      }
-    }
+  private static long[] listInstructedMillis(PeriodInputs inputs) {
+    return IntStream.range(0, inputs.schedules().size())
+        .mapToLong(region -> findInstructedMillis(inputs, region, inputs.interval().seconds()))
+        .toArray();
   }
 
-  private static Evidence createEvidence(Measurement measurement, int periodSeconds) {
-    var evidence = new Evidence();
-    LongStream.rangeClosed(
-            Math.floorDiv(measurement.getFirstComparedSecond(), periodSeconds),
-            Math.floorDiv(measurement.getLastComparedSecond(), periodSeconds))
-        .forEach(evidence.missingPeriods::add);
-    return evidence;
-  }
-
-  private Evidence getEvidence(Measurement measurement) {
-    return Objects.requireNonNull(evidenceByMeasurement.get(measurement));
-  }
-
-  private static Measurement toMeasurement(Claim claim) {
-    return new Measurement(claim.regionId(), claim.startS(), claim.endS());
+  /** Returns the last end of the spans that overlap the period's first seconds, or 0. */
+  private static long findInstructedMillis(PeriodInputs inputs, int region, int secondCount) {
+    PeriodInterval interval = inputs.interval();
+    return inputs.schedules().get(region).instructions().stream()
+        .filter(item -> item.isInForceDuring(interval.toMillis(0), interval.toMillis(secondCount)))
+        .mapToLong(item -> item.span().endMillis())
+        .max()
+        .orElse(0);
   }
 }

@@ -58,13 +58,13 @@ public final class BundleVerifier {
   private final NavigableMap<Long, RulesetChange> rulesetChangeByPeriod = new TreeMap<>();
   private final RegistryCache registryCache = new RegistryCache();
   private final RevisionCache revisionCache = new RevisionCache();
-  private final BaselineAudit baselineAudit;
-  private final NavigableMap<Long, List<BaselineAudit.Claim>> baselineClaimsByPeriod =
-      new TreeMap<>();
+  private final BaselineAudit baselineAudit = new BaselineAudit();
+  private final boolean checksBaselines;
+  private final NavigableMap<Long, List<BaselineAudit.Judgement>> baselinesByPeriod = new TreeMap<>();
   private final Map<Long, Path> directoryByPeriod = new HashMap<>();
 
   /** A baseline is usually measured in the previous period, which then needs no second replay. */
-  private Runnable previousBundleExaminer = () -> {};
+  private final Map<Long, BaselineAudit.Source> recentSourceByPeriod = new HashMap<>();
 
   private int periodSeconds;
   private final Coverage coverage;
@@ -113,17 +113,17 @@ public final class BundleVerifier {
       List<Digest> pinnedRulesets,
       int threadCount,
       Coverage coverage) {
-    this(trustVerifierSupplier, pinnedRulesets, threadCount, coverage, new BaselineAudit());
+    this(trustVerifierSupplier, pinnedRulesets, threadCount, coverage, /* checksBaselines= */ true);
   }
 
-  /** {@code baselineAudit} keeps its evidence for the caller's other verifiers. */
+  /** With {@code checksBaselines}, the bundles should come in order of period and revision. */
   public BundleVerifier(
       Supplier<TrustVerifier> trustVerifierSupplier,
       List<Digest> pinnedRulesets,
       int threadCount,
       Coverage coverage,
-      BaselineAudit baselineAudit) {
-    this.baselineAudit = baselineAudit;
+      boolean checksBaselines) {
+    this.checksBaselines = checksBaselines;
     this.coverage = coverage;
     this.trustVerifierSupplier = trustVerifierSupplier;
     this.pinnedRulesets = List.copyOf(pinnedRulesets);
@@ -170,12 +170,10 @@ public final class BundleVerifier {
     bundle.seals().forEach(this::recordSeal);
     journaledDigests.addAll(bundle.journaledDigests());
     bundle.rulesetChange().ifPresent(change -> rulesetChangeByPeriod.put(change.period(), change));
-    baselineClaimsByPeriod.put(statement.period(), baselineAudit.addClaims(statement));
-    directoryByPeriod.put(statement.period(), directory);
-    previousBundleExaminer.run();
-    previousBundleExaminer = () -> baselineAudit.examineBundle(replay, bundle);
-    previousBundleExaminer.run();
     periodSeconds = statement.periodSeconds();
+    if (checksBaselines) {
+      checkBaselines(directory, new BaselineAudit.Source(replay, bundle));
+    }
     if (statement.revision() == 0) {
       periodsWithRevisionZero.add(statement.period());
     }
@@ -193,6 +191,23 @@ public final class BundleVerifier {
             revision, statement.settlementDate(), bundle.claims(), bundle.regionTotals()),
         (first, second) -> first.claims().size() >= second.claims().size() ? first : second);
     return bundle;
+  }
+
+  private void checkBaselines(Path directory, BaselineAudit.Source source) {
+    long period = source.bundle().statement().period();
+    directoryByPeriod.put(period, directory);
+    recentSourceByPeriod.keySet().removeIf(other -> other != period - 1);
+    recentSourceByPeriod.put(period, source);
+    baselinesByPeriod.put(period, baselineAudit.judgeClaims(source, this::findSource));
+  }
+
+  private Optional<BaselineAudit.Source> findSource(long period) {
+    return Optional.ofNullable(recentSourceByPeriod.get(period))
+        .or(
+            () ->
+                Optional.ofNullable(directoryByPeriod.get(period))
+                    .map(directory -> new BundleReplay(directory, threadCount))
+                    .map(replay -> new BaselineAudit.Source(replay, replay.replayStatement())));
   }
 
   /** Like {@link #createReport}, but throws if the report has a failure. */
@@ -248,15 +263,6 @@ public final class BundleVerifier {
       }
     }
 
-    List<BaselineAudit.Claim> claims =
-        baselineClaimsByPeriod.values().stream().flatMap(List::stream).toList();
-    for (long period : baselineAudit.listMissingPeriods(claims)) {
-      if (directoryByPeriod.containsKey(period)) {
-        var replay = new BundleReplay(directoryByPeriod.get(period), threadCount, registryCache);
-        baselineAudit.examineBundle(replay, replay.replayStatement());
-      }
-    }
-
     long checkpointSeal =
         trustVerifier.getStoredCheckpoint().map(Checkpoint::sealNumber).orElse(0L);
     return new AuditReport(
@@ -267,8 +273,8 @@ public final class BundleVerifier {
         listUnexaminedSeals(checkpointSeal),
         periodsAwaitingRevision.stream().map(period -> new Range(period, period)).toList(),
         rulesetChangeByPeriod.keySet().stream().map(period -> new Range(period, period)).toList(),
-        selectClaims(claims, BaselineAudit.Verdict.MISMATCH),
-        selectClaims(claims, BaselineAudit.Verdict.UNCHECKED),
+        selectClaims(BaselineAudit.Verdict.MISMATCH),
+        selectClaims(BaselineAudit.Verdict.UNCHECKED),
         receipts,
         Invoice.sumPeriods(
             latestByPeriod.entrySet().stream()
@@ -281,10 +287,11 @@ public final class BundleVerifier {
                 .toList()));
   }
 
-  private List<BaselineAudit.Claim> selectClaims(
-      List<BaselineAudit.Claim> claims, BaselineAudit.Verdict verdict) {
-    return claims.stream()
-        .filter(claim -> baselineAudit.judgeClaim(claim, periodSeconds) == verdict)
+  private List<BaselineAudit.Claim> selectClaims(BaselineAudit.Verdict verdict) {
+    return baselinesByPeriod.values().stream()
+        .flatMap(List::stream)
+        .filter(judgement -> judgement.verdict() == verdict)
+        .map(BaselineAudit.Judgement::claim)
         .toList();
   }
 

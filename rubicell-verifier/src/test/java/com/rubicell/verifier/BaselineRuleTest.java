@@ -1,4 +1,5 @@
 package com.rubicell.verifier;
+import com.rubicell.model.dispatch.BatteryMove;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
@@ -354,6 +355,62 @@ class BaselineRuleTest {
       settlePeriod();
     }
 
+    assertBaselineReport(expectedText);
+  }
+
+  /**
+   * Four homes export 1 kW each. The readings of two arrive in a correction, or those two move away
+   * before the next period.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 4000, ''",
+    "false, 2000, Baseline mismatch",
+    "true, 2000, ''",
+    "true, 4000, Baseline mismatch"
+  })
+  void comparesWithTheLatestReadingsOfTheBatteriesThatTheRegionThenHas(
+      boolean isMoved, long watts, String expectedText) throws IOException {
+    startJournals(PAY_AS_INSTRUCTED.withVersion(5), 4);
+    if (isMoved) {
+      journals.appendEntry(
+          new BatteryMove(CALLER, PERIOD + 1, List.of("south"), new int[] {2, 3}, new int[] {1, 1}));
+    }
+    journals.advanceTime(START_MILLIS + 1_790_000);
+    batteryCount = isMoved ? 4 : 2;
+    appendReadings(1790, (_, _) -> 1000);
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER,
+            PERIOD + 1,
+            List.of(new Measurement(0, watts, START_SECOND + 1770, START_SECOND + 1780))));
+    journals.appendBooking("a", START_MILLIS + 1_800_000, 5000, 10, PRICE);
+    settlePeriod();
+    batteryCount = 4;
+    appendReadings(1790, (_, _) -> 1000);
+    settlePeriod();
+
+    assertBaselineReport(expectedText);
+  }
+
+  /** A home is measured in the first minute, and instructed at 1,500 s. A cease precedes that. */
+  @ParameterizedTest
+  @CsvSource({"5, 899, Baseline mismatch", "5, 900, ''", "4, 899, ''"})
+  void findsAMeasurementOutdatedAfterTenMinutesWithoutAnInstruction(
+      int version, int ceaseSecond, String expectedText) throws IOException {
+    startJournals(Ruleset.createDefault(version, 60), 1);
+    appendReadings(60, (_, _) -> 1000);
+    journals.appendBooking("cease", START_MILLIS + 1000L * ceaseSecond, 0, 1, 0);
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER, PERIOD, List.of(new Measurement(0, 1000, START_SECOND + 20, START_SECOND + 30))));
+    journals.appendBooking("a", START_MILLIS + 1_500_000, 5000, 10, PRICE);
+    settlePeriod();
+
+    assertBaselineReport(expectedText);
+  }
+
+  private void assertBaselineReport(String expectedText) throws IOException {
     for (String output : verifyWithBothVerifiers(expectedText)) {
       assertFalse(expectedText.isEmpty() && output.contains("baseline"), output);
     }

@@ -177,6 +177,10 @@ public final class AssessmentPlan {
     return ownUseWattsByBattery.get(battery);
   }
 
+  public boolean isEverOffline(int battery) {
+    return firstOfflineWindows[battery] != Byte.MAX_VALUE;
+  }
+
   boolean isOffline(int battery, int slot) {
     return firstOfflineWindows[battery] <= slot / SLOTS_PER_WINDOW;
   }

@@ -225,16 +225,15 @@ public final class BundleReplay {
         selected -> selected.forEach(consumer));
   }
 
-  /** Passes the reading batches of revision 0 whose headers {@code filter} accepts. */
-  public void readFirstRevisionReadings(
+  /** Passes the reading batches whose headers {@code filter} accepts, in the order of counting. */
+  public void readReadings(
       ReplayedBundle bundle,
       Predicate<EntryHeader> filter,
       BiConsumer<EntryHeader, ReadingBatch> consumer) {
     Statement statement = bundle.statement();
     var batch = new ReadingBatch();
     for (SealedRanges sealedRanges : bundle.seals()) {
-      if (sealedRanges.listsPeriod(statement.period())
-          && sealedRanges.seal().firstClosedPeriod() <= statement.period()) {
+      if (sealedRanges.listsPeriod(statement.period())) {
         for (PayloadChunk chunk : source.splitReadingPayloads(sealedRanges, statement.period())) {
           if (chunk.headers().stream().anyMatch(filter)) {
             reader.readPayloads(

@@ -1,0 +1,202 @@
+package com.rubicell.verifier;
+
+import static java.util.Objects.requireNonNull;
+
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.settlement.algorithm.PeriodInterval;
+import com.rubicell.settlement.period.AssessmentPlan;
+import com.rubicell.settlement.period.PeriodFleet;
+import com.rubicell.settlement.period.PeriodInputs;
+import com.rubicell.verifier.BaselineAudit.Claim;
+import com.rubicell.verifier.BaselineAudit.Judgement;
+import com.rubicell.verifier.BaselineAudit.Source;
+import com.rubicell.verifier.BaselineAudit.Verdict;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/** Compares claims of one statement with the readings of the batteries that its regions have. */
+final class BaselineComparison {
+  private static final int NO_POSITION = -1;
+
+  private final PeriodInputs inputs;
+  private final LongFunction<Optional<Source>> sourceFinder;
+
+  /** By battery index, its rank among the batteries of its region that are expected to report. */
+  private final int[] positions;
+
+  private final int[] batteryCounts;
+  private final Map<Integer, Map<Integer, Integer>> ownUseByRegionAndPosition = new HashMap<>();
+
+  BaselineComparison(PeriodInputs inputs, LongFunction<Optional<Source>> sourceFinder) {
+    this.inputs = inputs;
+    this.sourceFinder = sourceFinder;
+    PeriodFleet fleet = inputs.fleet();
+    AssessmentPlan plan = inputs.assessmentPlan().orElseThrow();
+    positions = new int[fleet.getBatteryCount()];
+    Arrays.fill(positions, NO_POSITION);
+    batteryCounts = new int[fleet.regionIds().size()];
+    for (int battery = 0; battery < positions.length; battery++) {
+      int region = fleet.regionIndexes()[battery];
+      if (fleet.expectedReadingCounts()[battery] > 0) {
+        positions[battery] = batteryCounts[region]++;
+        if (plan.isEverOffline(battery)) {
+          ownUseByRegionAndPosition
+              .computeIfAbsent(region, _ -> new HashMap<>())
+              .put(positions[battery], plan.getOwnUseWatts(battery));
+        }
+      }
+    }
+  }
+
+  int countBatteries(String regionId) {
+    return batteryCounts[inputs.fleet().regionIds().indexOf(regionId)];
+  }
+
+  /** Returns, by region index, the indexes of the batteries whose readings are compared. */
+  int[][] listBatteries() {
+    int[][] batteries = new int[batteryCounts.length][];
+    Arrays.setAll(batteries, region -> new int[batteryCounts[region]]);
+    for (int battery = 0; battery < positions.length; battery++) {
+      if (positions[battery] != NO_POSITION) {
+        batteries[inputs.fleet().regionIndexes()[battery]][positions[battery]] = battery;
+      }
+    }
+    return batteries;
+  }
+
+  /** Reads only the timely entries if {@code isTimely}, and otherwise all. */
+  Map<Claim, Judgement> judgeClaims(Collection<Claim> claims, boolean isTimely) {
+    Map<Claim, BaselineEvidence> evidenceByClaim = new HashMap<>();
+    Map<Long, List<Claim>> claimsByPeriod = new TreeMap<>();
+    int periodSeconds = inputs.interval().seconds();
+    for (Claim claim : claims) {
+      evidenceByClaim.put(
+          claim,
+          new BaselineEvidence(
+              claim,
+              countBatteries(claim.regionId()),
+              ownUseByRegionAndPosition.getOrDefault(getRegionIndex(claim), Map.of())));
+      claim
+          .streamComparedPeriods(periodSeconds)
+          .forEach(
+              period -> claimsByPeriod.computeIfAbsent(period, _ -> new ArrayList<>()).add(claim));
+    }
+    Set<Claim> instructedClaims = new HashSet<>();
+    Set<Claim> uncheckedClaims = new HashSet<>();
+    claimsByPeriod.forEach(
+        (period, periodClaims) -> {
+          Source source = sourceFinder.apply(period).orElse(null);
+          if (source == null) {
+            uncheckedClaims.addAll(periodClaims);
+            return;
+          }
+          Map<Integer, List<Target>> targetsByRegion = new HashMap<>();
+          for (Claim claim : periodClaims) {
+            BitSet instructedRegions = listInstructedRegions(source.bundle().inputs(), claim);
+            if (instructedRegions.get(getRegionIndex(claim))) {
+              instructedClaims.add(claim);
+            }
+            targetsByRegion
+                .computeIfAbsent(getRegionIndex(claim), _ -> new ArrayList<>())
+                .add(new Target(requireNonNull(evidenceByClaim.get(claim)), instructedRegions));
+          }
+          readPeriod(source, targetsByRegion, isTimely);
+        });
+    Map<Claim, Judgement> judgements = new HashMap<>();
+    evidenceByClaim.forEach(
+        (claim, evidence) -> {
+          evidence.addOwnUse();
+          Verdict verdict = evidence.compareWithClaim();
+          boolean isFinal = verdict == Verdict.MATCH && evidence.isComplete();
+          judgements.put(
+              claim,
+              instructedClaims.contains(claim)
+                  ? new Judgement(claim, Verdict.MISMATCH, true)
+                  : uncheckedClaims.contains(claim)
+                      ? new Judgement(claim, Verdict.UNCHECKED, true)
+                      : new Judgement(claim, verdict, isFinal));
+        });
+    return judgements;
+  }
+
+  /** The readings of a battery that was then in one of {@code instructedRegions} are left out. */
+  private record Target(BaselineEvidence evidence, BitSet instructedRegions) {}
+
+  private void readPeriod(
+      Source source, Map<Integer, List<Target>> targetsByRegion, boolean isTimely) {
+    List<Target> allTargets = targetsByRegion.values().stream().flatMap(List::stream).toList();
+    source
+        .replay()
+        .readReadings(
+            source.bundle(),
+            header ->
+                !isTimely || allTargets.stream().anyMatch(item -> item.evidence().isTimely(header)),
+            (header, batch) ->
+                addReadings(source.bundle().inputs(), header, batch, targetsByRegion, isTimely));
+  }
+
+  private void addReadings(
+      PeriodInputs source,
+      EntryHeader header,
+      ReadingBatch batch,
+      Map<Integer, List<Target>> targetsByRegion,
+      boolean isTimely) {
+    long startSecond = source.interval().getStartSecond();
+    int currentRegion = -1;
+    List<Target> targets = List.of();
+    for (int offset = 0; offset < batch.getReadingCount() && !batch.isEarly(); offset++) {
+      int battery = batch.getBatteryIndexes()[offset];
+      if (battery >= positions.length || positions[battery] == NO_POSITION) {
+        continue;
+      }
+      if (inputs.fleet().regionIndexes()[battery] != currentRegion) {
+        currentRegion = inputs.fleet().regionIndexes()[battery];
+        targets =
+            targetsByRegion.getOrDefault(currentRegion, List.of()).stream()
+                .filter(target -> !isTimely || target.evidence().isTimely(header))
+                .toList();
+      }
+      for (Target target : targets) {
+        if (!target.instructedRegions().get(source.fleet().regionIndexes()[battery])) {
+          target
+              .evidence()
+              .addReading(
+                  positions[battery],
+                  startSecond + batch.getSecondOffsets()[offset],
+                  batch.getEnergyJoules()[offset]);
+        }
+      }
+    }
+  }
+
+  private static BitSet listInstructedRegions(PeriodInputs source, Claim claim) {
+    PeriodInterval interval = source.interval();
+    long fromMillis = interval.toMillis(interval.clampToOffset(claim.startS()));
+    long toMillis = interval.toMillis(interval.clampToOffset(claim.endS()));
+    var regions = new BitSet();
+    for (int region = 0; region < source.schedules().size(); region++) {
+      regions.set(
+          region,
+          source.schedules().get(region).instructions().stream()
+              .anyMatch(
+                  instruction ->
+                      !instruction.isCease() && instruction.isInForceDuring(fromMillis, toMillis)));
+    }
+    return regions;
+  }
+
+  private int getRegionIndex(Claim claim) {
+    return inputs.fleet().regionIds().indexOf(claim.regionId());
+  }
+}

@@ -168,9 +168,9 @@ class Bundle:
                     with prefix_errors(f"entry {header.index}"):
                         visitor(entry)
 
-    def list_registry_files(self, last_seal_number: int) -> list[str]:
+    def list_registry_files(self) -> list[str]:
         numbers = {1, *self._list_seals_with_file("registry.entries")}
-        return [f"seals/{number}/registry.entries" for number in sorted(numbers) if number <= last_seal_number]
+        return [f"seals/{number}/registry.entries" for number in sorted(numbers)]
 
     def _list_seals_with_file(self, file_name: str) -> list[int]:
         """List the directory, since a loop up to an untrusted seal number might not end."""

@@ -72,8 +72,8 @@ def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
 class _RegistryLoader:
     """Applies the registry files of a bundle up to successive seals."""
 
-    def __init__(self, bundle: Bundle, period: int, last_seal: Seal) -> None:
-        names = bundle.list_registry_files(last_seal.number)
+    def __init__(self, bundle: Bundle, period: int) -> None:
+        names = bundle.list_registry_files()
         self.pending = deque((name, entry) for name in names for entry in bundle.read_entries(name))
         name, genesis_entry = self.pending.popleft()
         with prefix_errors(name):
@@ -181,7 +181,7 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
     for number in reversed(range(max(1, min(early_numbers, default=closing.seal.number)), closing.seal.number)):
         seals.appendleft(bundle.read_seal(number))
 
-    loader = _RegistryLoader(bundle, period, last_seal)
+    loader = _RegistryLoader(bundle, period)
     loader.check_state(closing.seal, closing.state)
     loader.check_state(last_seal, bundle.read_carried_state(last_seal))
     if earlier:

@@ -119,6 +119,15 @@ class ForgeryTest {
   }
 
   @Test
+  void readsARegistryFileUnderALaterSeal() throws IOException {
+    Path bundle = honest.firstPeriod();
+    Path laterFile = bundle.resolve(SealFiles.getRegistryPath(9));
+    Files.createDirectories(laterFile.getParent());
+    Files.copy(bundle.resolve(SealFiles.getRegistryPath(1)), laterFile);
+    assertResult(1, "registry.entries", bundle);
+  }
+
+  @Test
   void rejectsAnAlteredReading() throws IOException {
     Path source = publishHistory(Variation.LARGER_READING).firstPeriod();
     var bundle = new ForgedBundle(honest.firstPeriod());

@@ -1,4 +1,6 @@
 package com.rubicell.verifier;
+import com.rubicell.testkit.KnownIssue;
+import com.rubicell.model.dispatch.MeasuredBaseline;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
@@ -91,6 +93,23 @@ class MeterCorrectionTest {
     assertEquals(120, settlePeriod().netPence());
     assertEquals(1, countChangedBatteries());
     verifyBundles("revision 4");
+  }
+
+  /** The home exports 4 kW and ignores its setpoint. Its meter shows half of that throughout. */
+  @Test
+  void correctsTheBaselineThatAFaultyMeterMeasured() throws IOException {
+    settler = new SyntheticSettler(directory.resolve("store"), 1);
+    journals = WorkedExamples.startJournals(Ruleset.createDefault(60), settler::appendEntry);
+    journals.advanceTime((START_SECOND + 30) * 1000);
+    var measurement = new MeasuredBaseline.Measurement(0, 2000, START_SECOND, START_SECOND + 28);
+    journals.appendEntry(new MeasuredBaseline(CALLER, PERIOD, List.of(measurement)));
+    journals.appendBooking("a", (START_SECOND + 30) * 1000, 5000, 30, 3_600_000_000L);
+    appendReadings(0, 60);
+    journals.appendMeterCorrection(PERIOD, "c1", List.of(DOUBLING));
+    long netPence = settlePeriod().netPence();
+
+    KnownIssue.expectFailure(
+        "a meter correction does not change a measured baseline", () -> assertEquals(0, netPence));
   }
 
   @ParameterizedTest

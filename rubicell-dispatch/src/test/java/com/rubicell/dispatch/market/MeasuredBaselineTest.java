@@ -1,4 +1,5 @@
 package com.rubicell.dispatch.market;
+import com.rubicell.testkit.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import java.util.stream.IntStream;
 import java.util.OptionalLong;
@@ -69,6 +70,16 @@ class MeasuredBaselineTest {
     acceptInstruction(10);
 
     assertEquals(2400, (double) getLastMeasurement().watts(), 24 * tolerancePercent);
+  }
+
+  @Test
+  void measuresCoarseMetersInAShortFirstPause() {
+    runMeters(36_000, 10);
+    acceptInstruction(10);
+    long watts = getLastMeasurement().watts();
+
+    KnownIssue.expectFailure(
+        "meters of 10 Wh show nothing of 400 W in 10 s", () -> assertEquals(2400, (double) watts, 480));
   }
 
   @Test

@@ -225,7 +225,7 @@ public final class BundleReplay {
         selected -> selected.forEach(consumer));
   }
 
-  /** Passes the reading batches whose headers {@code filter} accepts, in the order of counting. */
+  /** Passes the reading batches whose headers {@code filter} accepts, by seal, journal and index. */
   public void readReadings(
       ReplayedBundle bundle,
       Predicate<EntryHeader> filter,

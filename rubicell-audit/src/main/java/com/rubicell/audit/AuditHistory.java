@@ -1,4 +1,6 @@
 package com.rubicell.audit;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
+import java.util.OptionalLong;
 
 import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.model.dispatch.Seal;
@@ -54,6 +56,13 @@ final class AuditHistory {
   record ExpectedRevision(long period, long inputSeal, long dueSecond) {}
 
   /**
+   * A meter correction that some of its periods do not have yet.
+   *
+   * @param dueSecond the end of the period after the seal that first showed it
+   */
+  record PartialCorrection(String correctionId, List<Long> missingPeriods, long dueSecond) {}
+
+  /**
    * An alarm that lasts until the auditor accepts it.
    *
    * @param key what the auditor names to accept it
@@ -69,9 +78,10 @@ final class AuditHistory {
       List<ExpectedRevision> expectedRevisions,
       List<BaselineAudit.Claim> mismatchedBaselines,
       List<BaselineAudit.Claim> openBaselines,
-      List<Finding> findings) {
+      List<Finding> findings,
+      Map<String, PartialCorrection> partialCorrections) {
     static final Snapshot EMPTY =
-        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of());
+        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
   }
 
   private final NavigableMap<Long, Period> periods;
@@ -80,6 +90,10 @@ final class AuditHistory {
   private final Set<BaselineAudit.Claim> mismatchedBaselines;
   private final Set<BaselineAudit.Claim> openBaselines;
   private final Set<Finding> findings;
+
+  /** By the SHA-256 of the proposal. */
+  private final Map<String, PartialCorrection> partialCorrections;
+
   private int periodSeconds;
 
   AuditHistory(Snapshot snapshot) {
@@ -90,6 +104,7 @@ final class AuditHistory {
     mismatchedBaselines = new LinkedHashSet<>(snapshot.mismatchedBaselines());
     openBaselines = new LinkedHashSet<>(snapshot.openBaselines());
     findings = new LinkedHashSet<>(snapshot.findings());
+    partialCorrections = new TreeMap<>(snapshot.partialCorrections());
   }
 
   Snapshot createSnapshot() {
@@ -101,7 +116,8 @@ final class AuditHistory {
         expectedRevisions,
         List.copyOf(mismatchedBaselines),
         List.copyOf(openBaselines),
-        List.copyOf(findings));
+        List.copyOf(findings),
+        partialCorrections);
   }
 
   /** Returns the modifiable set. */
@@ -133,6 +149,33 @@ final class AuditHistory {
     if (!judgement.isFinal()) {
       openBaselines.add(judgement.claim());
     }
+  }
+
+  /** Requires an entry of {@code proposal} in each of its periods from the first verified one on. */
+  void expectCorrection(MeterCorrectionProposal proposal, Seal firstSeal) {
+    var missingPeriods = new ArrayList<Long>();
+    for (OptionalLong period = proposal.findNextPeriod(periods.firstKey(), periodSeconds);
+        period.isPresent() && period.getAsLong() <= firstSeal.lastClosedPeriod() + 1;
+        period = proposal.findNextPeriod(period.getAsLong() + 1, periodSeconds)) {
+      missingPeriods.add(period.getAsLong());
+    }
+    partialCorrections.put(
+        proposal.computeDigest().toHex(),
+        new PartialCorrection(
+            proposal.correctionId(), missingPeriods, getEndSecond(firstSeal.lastClosedPeriod() + 1)));
+  }
+
+  /** Notes that a verified revision of {@code period} has the correction with that SHA-256. */
+  void recordCorrection(String digest, long period) {
+    partialCorrections.computeIfPresent(
+        digest,
+        (_, partial) -> {
+          List<Long> missingPeriods =
+              partial.missingPeriods().stream().filter(other -> other != period).toList();
+          return missingPeriods.isEmpty()
+              ? null
+              : new PartialCorrection(partial.correctionId(), missingPeriods, partial.dueSecond());
+        });
   }
 
   /** Returns the verified periods, which are consecutive. */
@@ -216,6 +259,15 @@ final class AuditHistory {
               Kind.OVERDUE,
               "period %s ended at %s and has no verified statement"
                   .formatted(period, Instant.ofEpochSecond(getEndSecond(period)))));
+    }
+    for (PartialCorrection partial : partialCorrections.values()) {
+      if (partial.dueSecond() < cutoffSecond) {
+        alarms.add(
+            new Alarm(
+                Kind.OVERDUE,
+                "meter correction %s is applied to some of its periods, but not to period %s"
+                    .formatted(partial.correctionId(), partial.missingPeriods().getFirst())));
+      }
     }
     for (ExpectedRevision expected : expectedRevisions) {
       if (expected.dueSecond() != NOT_DUE && expected.dueSecond() < cutoffSecond) {

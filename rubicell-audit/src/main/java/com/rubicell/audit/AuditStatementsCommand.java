@@ -161,7 +161,7 @@ public abstract class AuditStatementsCommand implements Callable<Integer> {
       var errors = new ArrayList<String>();
       // After an outage or a partly written receipts file that lasts, a statement becomes overdue.
       runStep(() -> auditor.auditNewStatements(client), errors);
-      exchange.listSteps(client, auditor.getLastSeal()).forEach(step -> runStep(step, errors));
+      exchange.listSteps(client).forEach(step -> runStep(step, errors));
       errors.stream().filter(not(previousErrors::contains)).forEach(this::printError);
       var alarms = new LinkedHashSet<>(auditor.listAlarms(listingTime));
       alarms.addAll(exchange.listAlarms(listingTime.minusSeconds(overdueSeconds)));

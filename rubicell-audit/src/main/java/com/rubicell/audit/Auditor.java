@@ -1,4 +1,5 @@
 package com.rubicell.audit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.function.LongFunction;
 import java.io.UncheckedIOException;
 
@@ -144,11 +145,6 @@ final class Auditor {
       throw new IOException("no statement is published from period " + from);
     }
     needsListing = history.hasDueRevision();
-  }
-
-  /** Returns the number of the last seal up to which every period is verified, or 0. */
-  long getLastSeal() {
-    return periods.isEmpty() ? 0 : periods.lastEntry().getValue().seal();
   }
 
   List<Alarm> listAlarms(Instant now) {
@@ -336,7 +332,7 @@ final class Auditor {
     checkpoints.addOwnCheckpoint(signedCheckpoint);
     history.addBundle(bundle, check);
     history.getFindings().addAll(findings);
-    bundle.inputs().meterCorrections().getEntries().forEach(this::recordMeterCorrection);
+    recordMeterCorrections(bundle);
     judgements.forEach(history::recordJudgement);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
@@ -424,15 +420,33 @@ final class Auditor {
   }
 
   /** The journal's word that an operator approved a correction is the payee's own. */
-  private void recordMeterCorrection(MeterCorrection entry) {
-    MeterCorrectionProposal proposal = entry.proposal();
-    String digest = proposal.computeDigest().toHex();
-    String message =
-        "meter correction %s with sha256 %s is journaled as approved by %s, for the reason: %s"
-            .formatted(proposal.correctionId(), digest, entry.caller(), proposal.reason());
-    history
-        .getFindings()
-        .add(new AuditHistory.Finding(new Alarm(Kind.CORRECTION, message), digest));
+  private void recordMeterCorrections(ReplayedBundle bundle) {
+    long period = bundle.statement().period();
+    var digests = new ArrayList<String>();
+    for (MeterCorrection entry : bundle.inputs().meterCorrections().getEntries()) {
+      MeterCorrectionProposal proposal = entry.proposal();
+      String digest = proposal.computeDigest().toHex();
+      if (history.getFindings().stream().noneMatch(finding -> finding.key().equals(digest))) {
+        history.expectCorrection(proposal, bundle.seals().getLast().seal());
+      }
+      history.recordCorrection(digest, period);
+      addCorrectionFinding(
+          digest,
+          "meter correction %s with sha256 %s is journaled as approved by %s, for the reason: %s"
+              .formatted(proposal.correctionId(), digest, entry.caller(), proposal.reason()));
+      if (digests.contains(digest) && !digests.getLast().equals(digest)) {
+        String key = Digest.compute((digest + "/" + period).getBytes(UTF_8)).toHex();
+        addCorrectionFinding(
+            key,
+            "meter correction %s is applied to period %s again after a later one; --accept-correction %s excuses that"
+                .formatted(proposal.correctionId(), period, key));
+      }
+      digests.add(digest);
+    }
+  }
+
+  private void addCorrectionFinding(String key, String message) {
+    history.getFindings().add(new AuditHistory.Finding(new Alarm(Kind.CORRECTION, message), key));
   }
 
   private void saveHistory() throws IOException {

@@ -52,7 +52,7 @@ final class CheckpointExchange implements AutoCloseable {
   }
 
   /** Returns the steps of one poll, in order. Only those of witnesses need the cluster. */
-  List<Step> listSteps(StatementClient client, long lastSeal) {
+  List<Step> listSteps(StatementClient client) {
     var steps = new ArrayList<Step>();
     steps.add(
         () -> {
@@ -65,7 +65,7 @@ final class CheckpointExchange implements AutoCloseable {
           () -> checkpoints.addPeerCheckpoint(TrustInputs.readCheckpoint(file, readTrustFile())));
     }
     peers.forEach(peer -> steps.add(() -> fetchCheckpoint(peer)));
-    steps.add(() -> forkAlarm = checkpoints.compareCheckpoints(lastSeal));
+    steps.add(() -> forkAlarm = checkpoints.compareCheckpoints());
     for (WitnessClient witness : witnesses) {
       steps.add(
           () -> {

@@ -78,10 +78,11 @@ final class CheckpointStore {
   }
 
   /**
-   * Returns an alarm for the earliest checkpoint of a peer that differs. It deletes the others,
-   * unless they are ahead of {@code lastSeal}, the seal of the last period's revision.
+   * Returns an alarm for the earliest checkpoint of a peer that differs. It deletes the others that
+   * it has compared, or that precede this audit's first seal.
    */
-  Optional<Alarm> compareCheckpoints(long lastSeal) throws IOException {
+  Optional<Alarm> compareCheckpoints() throws IOException {
+    NavigableMap<Long, Path> ownFiles = listSealFiles(ownDirectory);
     Map<Path, Checkpoint> checkpointByFile = new TreeMap<>();
     try (Stream<Path> files = Files.list(peerDirectory)) {
       files
@@ -105,7 +106,8 @@ final class CheckpointStore {
                     Alarm.Kind.FORK,
                     "another party was shown a different seal %s, as %s proves"
                         .formatted(sealNumber, proofFile)));
-      } else if (peer.getValue().sealNumber() <= lastSeal) {
+      } else if (Files.exists(ownFile)
+          || (!ownFiles.isEmpty() && peer.getValue().sealNumber() < ownFiles.firstKey())) {
         Files.delete(peer.getKey());
       }
     }

@@ -60,6 +60,7 @@ final class StateDirectory implements AutoCloseable {
         object.withArrayProperty("mismatched_baselines");
         object.withArrayProperty("open_baselines");
         object.withArrayProperty("findings");
+        object.withObjectProperty("partial_corrections");
       }
       var snapshot =
           StatementJson.decodeValue(

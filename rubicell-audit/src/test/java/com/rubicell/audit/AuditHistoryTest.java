@@ -30,7 +30,7 @@ class AuditHistoryTest {
               Map.of(),
               List.of(), List.of(),
               List.of(),
-              List.of()));
+              List.of(), Map.of()));
 
   @Test
   void reportsTheNextPeriodOnlyAfterItsEnd() {

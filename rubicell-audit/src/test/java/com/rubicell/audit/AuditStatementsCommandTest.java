@@ -48,7 +48,7 @@ class AuditStatementsCommandTest {
                   Map.of(),
                   List.of(), List.of(),
                   List.of(),
-                  List.of())));
+                  List.of(), Map.of())));
     }
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(

@@ -57,7 +57,7 @@ final class CorrectionPreview {
                 .formatted(summary.periodStart(), statement.ruleset().version()));
       }
       if (statement.regions().stream().anyMatch(Statement.Region::wasInstructed)) {
-        long pence = replayPeriod(client, summary, proposal) - statement.netPence();
+        long pence = replayPeriod(client, summary, proposal);
         totalPence += pence;
         if (pence != 0) {
           changes
@@ -80,7 +80,7 @@ final class CorrectionPreview {
     try {
       client.exportBundle(summary.period(), summary.revision(), directory);
       var replay = new BundleReplay(directory, Verification.getDefaultThreadCount());
-      return replay.previewNetPence(replay.replayStatement(), proposal);
+      return replay.previewChangePence(replay.replayStatement(), proposal);
     } catch (VerificationException e) {
       throw new IOException(summary.formatBundleName() + ": " + e.getMessage(), e);
     } finally {

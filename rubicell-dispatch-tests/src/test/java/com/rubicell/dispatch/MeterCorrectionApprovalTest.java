@@ -75,6 +75,22 @@ class MeterCorrectionApprovalTest {
     assertEquals(List.of(), listCorrectedPeriods());
   }
 
+  @Test
+  void keepsARejectionAfterAHundredLaterCorrections() {
+    MeterCorrectionProposal first = createProposal(createRow("north-0", 0, 1));
+    for (int number = 1; number <= 101; number++) {
+      String correctionId = "c" + number;
+      fixture.appendEntry(
+          new MeterCorrectionProposal(first.caller(), correctionId, first.reason(), first.rows()));
+      fixture.appendEntry(
+          new MeterCorrectionDecision("operator:test", correctionId, Optional.empty()));
+    }
+    fixture.restartReplica(fixture.awaitLeader());
+    fixture.runForMillis(2_000L * PERIOD_SECONDS);
+
+    assertRejected("c1 was already rejected by operator:test", fixture.appendEntry(first));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "absent, 0, 1, is not enrolled",

@@ -1,4 +1,5 @@
 package com.rubicell.audit;
+import java.util.ArrayList;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 
@@ -154,6 +155,46 @@ class AuditAlarmTest {
         result.output());
     assertEquals(1, publisher.runAudit("--accept-correction=" + Digest.ZERO).exitCode());
     assertEquals(0, publisher.runAudit("--accept-correction=" + digest).exitCode());
+  }
+
+  @Test
+  void reportsAMeterCorrectionThatOnlySomeOfItsPeriodsHave() throws IOException {
+    var rows =
+        List.of(
+            new MeterCorrectionProposal.Row("battery-0", START_SECOND, START_SECOND + 3600, 0, 5));
+    publisher.publishPeriods(PERIOD + 1);
+    String option =
+        "--accept-correction="
+            + publisher.journals.appendMeterCorrection(PERIOD, "c1", rows).computeDigest();
+    publisher.publishPeriods(PERIOD + 2);
+    assertEquals(0, publisher.runAudit(option).exitCode());
+
+    publisher.publishPeriods(PERIOD + 4);
+    AuditResult result = publisher.runAudit(option);
+    assertTrue(result.output().contains("but not to period " + (PERIOD + 1)), result.output());
+    assertEquals(1, result.exitCode());
+
+    publisher.journals.appendMeterCorrection(PERIOD + 1, "c1", rows);
+    publisher.publishPeriods(PERIOD + 5);
+    assertEquals(0, publisher.runAudit(option).exitCode());
+  }
+
+  @Test
+  void reportsAMeterCorrectionThatIsAppliedAgainAfterItsUndo() throws IOException {
+    var options = new ArrayList<String>();
+    for (int scalePpm : new int[] {2_000_000, 1_000_000, 2_000_000}) {
+      var row =
+          new MeterCorrectionProposal.Row("battery-0", START_SECOND, START_SECOND + 9, scalePpm, 0);
+      MeterCorrectionProposal proposal =
+          publisher.journals.appendMeterCorrection(PERIOD, "c" + scalePpm, List.of(row));
+      options.add("--accept-correction=" + proposal.computeDigest());
+    }
+    publisher.publishPeriods(PERIOD);
+
+    AuditResult result = publisher.runAudit(options.toArray(String[]::new));
+
+    assertTrue(result.output().contains("again after a later one"), result.output());
+    assertEquals(1, result.exitCode());
   }
 
   private void publishMeasurement(long watts) throws IOException {

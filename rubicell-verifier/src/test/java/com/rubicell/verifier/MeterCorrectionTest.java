@@ -53,7 +53,7 @@ class MeterCorrectionTest {
     assertEquals(120, settlePeriod().netPence());
     var replay = new BundleReplay(lastBundle, 1);
     var proposal = new MeterCorrectionProposal(CALLER, "c1", "faulty meter", List.of(DOUBLING));
-    assertEquals(240, replay.previewNetPence(replay.replayStatement(), proposal));
+    assertEquals(120, replay.previewChangePence(replay.replayStatement(), proposal));
 
     journals.appendMeterCorrection(PERIOD, "c1", List.of(DOUBLING));
     Statement revision = settlePeriod();
@@ -65,6 +65,8 @@ class MeterCorrectionTest {
             120_000,
             120),
         revision.regions().getFirst().meterCorrections());
+    replay = new BundleReplay(lastBundle, 1);
+    assertEquals(120, replay.previewChangePence(replay.replayStatement(), proposal));
     verifyBundles("revision 1");
     String readings =
         VerifierRun.runCommand("explain", lastBundle, "--battery", "battery-0", "--csv").output();
@@ -93,6 +95,21 @@ class MeterCorrectionTest {
     assertEquals(120, settlePeriod().netPence());
     assertEquals(1, countChangedBatteries());
     verifyBundles("revision 4");
+  }
+
+  @Test
+  void explainsARegionsChangeOnceForSeveralCorrections() throws IOException {
+    startJournals(5);
+    appendReadings(0, 60);
+    journals.appendMeterCorrection(PERIOD, "c1", List.of(DOUBLING));
+    journals.appendMeterCorrection(PERIOD, "c2", List.of(DOUBLING));
+    settlePeriod();
+
+    String output = VerifierRun.runCommand("explain", lastBundle).output();
+    assertEquals(
+        List.of(false, true),
+        output.lines().filter(line -> line.contains("faulty meter")).map(line -> line.contains(" 120 ")).toList(),
+        output);
   }
 
   /** The home exports 4 kW and ignores its setpoint. Its meter shows half of that throughout. */

@@ -1,4 +1,10 @@
 package com.rubicell.dispatch.market;
+import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
+import com.rubicell.model.dispatch.Seal;
+import com.rubicell.protocol.Since;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Collections;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.request.MeterCorrectionList;
@@ -30,13 +36,28 @@ public final class MeterCorrectionLedger {
   /** In the order of their last proposal or decision. */
   private final LinkedHashMap<String, Correction> correctionById = new LinkedHashMap<>();
 
-  /** {@code nextPeriod} is the first period that has not been given an entry. */
+  /** The older finished corrections, for as long as their rows could be proposed again. */
+  private final LinkedHashMap<String, Correction> abridgedById = new LinkedHashMap<>();
+
+  /**
+   * One correction.
+   *
+   * @param nextPeriod the first period that has not been given an entry
+   * @param isAbridged whether {@code proposal} has only the id and the earliest row
+   */
   public record Correction(
       MeterCorrectionProposal proposal,
       Digest digest,
       State state,
       String decidedBy,
-      long nextPeriod) {
+      long nextPeriod,
+      @Since(7) boolean isAbridged) {
+    Correction abridge() {
+      Row earliest = Collections.min(proposal.rows(), Comparator.comparingLong(Row::startSecond));
+      var abridged = new MeterCorrectionProposal("", proposal.correctionId(), "", List.of(earliest));
+      return new Correction(abridged, digest, state, decidedBy, nextPeriod, /* isAbridged= */ true);
+    }
+
     boolean isFinished() {
       return state == State.APPLIED || state == State.REJECTED;
     }
@@ -44,11 +65,13 @@ public final class MeterCorrectionLedger {
 
   public MeterCorrectionLedger(int periodSeconds, List<Correction> snapshot) {
     this.periodSeconds = periodSeconds;
-    snapshot.forEach(item -> correctionById.put(item.proposal().correctionId(), item));
+    for (Correction item : snapshot) {
+      (item.isAbridged() ? abridgedById : correctionById).put(item.proposal().correctionId(), item);
+    }
   }
 
   public List<Correction> captureSnapshot() {
-    return List.copyOf(correctionById.values());
+    return Stream.concat(abridgedById.values().stream(), correctionById.values().stream()).toList();
   }
 
   /** Applies the next dispatch entry, of any type. A restore may have lost its predecessors. */
@@ -57,14 +80,14 @@ public final class MeterCorrectionLedger {
       case MeterCorrectionProposal proposal ->
           correctionById.putLast(
               proposal.correctionId(),
-              new Correction(proposal, proposal.computeDigest(), State.PENDING, "", 0));
+              new Correction(proposal, proposal.computeDigest(), State.PENDING, "", 0, /* isAbridged= */ false));
       case MeterCorrectionDecision decision -> {
         Correction item = correctionById.get(decision.correctionId());
         if (item != null && decision.approvedDigest().orElse(item.digest()).equals(item.digest())) {
           State state = decision.approvedDigest().isPresent() ? State.APPROVED : State.REJECTED;
           correctionById.putLast(
               decision.correctionId(),
-              new Correction(item.proposal(), item.digest(), state, decision.caller(), 0));
+              new Correction(item.proposal(), item.digest(), state, decision.caller(), 0, /* isAbridged= */ false));
           removeOldCorrections();
         }
       }
@@ -77,8 +100,15 @@ public final class MeterCorrectionLedger {
                 proposal.computeDigest(),
                 isLast ? State.APPLIED : State.APPROVED,
                 caller,
-                period + 1));
+                period + 1, /* isAbridged= */ false));
         removeOldCorrections();
+      }
+      case Seal seal -> {
+        long earliestSecond =
+            seal.lastClosedPeriod() * periodSeconds - EnrolmentView.CORRECTION_HORIZON_SECONDS;
+        abridgedById
+            .values()
+            .removeIf(item -> item.proposal().rows().getFirst().startSecond() < earliestSecond);
       }
       default -> {}
     }
@@ -114,6 +144,10 @@ public final class MeterCorrectionLedger {
             "correction_id " + proposal.correctionId() + " already names another correction");
       }
       return false;
+    }
+    Correction abridged = abridgedById.get(proposal.correctionId());
+    if (abridged != null) {
+      throw createDecidedError(abridged);
     }
     if (correctionById.values().stream().filter(item -> !item.isFinished()).count()
         >= MAX_OPEN_COUNT) {
@@ -182,15 +216,19 @@ public final class MeterCorrectionLedger {
     }
     boolean isRejected = item.state() == State.REJECTED;
     if (item.state() != State.PENDING && isRejected == decision.approvedDigest().isPresent()) {
-      throw new IllegalArgumentException(
-          String.format(
-              Locale.ROOT,
-              "correction %s was already %s by %s",
-              decision.correctionId(),
-              isRejected ? "rejected" : "approved",
-              item.decidedBy()));
+      throw createDecidedError(item);
     }
     return item.state() == State.PENDING;
+  }
+
+  private static IllegalArgumentException createDecidedError(Correction item) {
+    return new IllegalArgumentException(
+        String.format(
+            Locale.ROOT,
+            "correction %s was already %s by %s",
+            item.proposal().correctionId(),
+            item.state() == State.REJECTED ? "rejected" : "approved",
+            item.decidedBy()));
   }
 
   /** Lists all corrections without their rows, or one with them. */
@@ -216,7 +254,9 @@ public final class MeterCorrectionLedger {
     List<Correction> finished =
         correctionById.values().stream().filter(Correction::isFinished).toList();
     if (finished.size() > MAX_FINISHED_COUNT) {
-      correctionById.remove(finished.getFirst().proposal().correctionId());
+      Correction oldest = finished.getFirst();
+      correctionById.remove(oldest.proposal().correctionId());
+      abridgedById.put(oldest.proposal().correctionId(), oldest.abridge());
     }
   }
 }

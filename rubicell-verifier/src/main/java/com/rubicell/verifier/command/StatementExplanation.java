@@ -261,7 +261,7 @@ final class StatementExplanation {
     return Optional.of(table);
   }
 
-  /** Lists the meter corrections of the selected region, or of all, with that region's change. */
+  /** Lists the meter corrections of the selected region, or of all. A region's last row has their total change. */
   Optional<Table> describeMeterCorrections() {
     var table =
         new Table(
@@ -274,13 +274,15 @@ final class StatementExplanation {
     for (Region region : bundle.statement().regions()) {
       int regionIndex = fleet.regionIds().indexOf(region.regionId());
       if (region.meterCorrections() != null && isSelected(selectedRegion, regionIndex)) {
-        for (MeterCorrection entry : corrections.listEntries(regionIndex)) {
+        List<MeterCorrection> entries = corrections.listEntries(regionIndex);
+        for (int index = 0; index < entries.size(); index++) {
+          MeterCorrection entry = entries.get(index);
           table.addRow(
               region.regionId(),
               entry.proposal().correctionId(),
               Fields.removeControlCharacters(entry.proposal().caller()),
               Fields.removeControlCharacters(entry.caller()),
-              region.meterCorrections().netPence(),
+              index == entries.size() - 1 ? region.meterCorrections().netPence() : "",
               Fields.removeControlCharacters(entry.proposal().reason()));
         }
       }

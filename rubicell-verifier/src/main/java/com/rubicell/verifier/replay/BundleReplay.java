@@ -155,17 +155,23 @@ public final class BundleReplay {
     return entries.getRegistry();
   }
 
-  /** Returns the net that the revision would have if {@code proposal} were approved. */
-  public long previewNetPence(ReplayedBundle bundle, MeterCorrectionProposal proposal) {
+  /** Returns the net with {@code proposal} less that without it, whether or not it is applied. */
+  public long previewChangePence(ReplayedBundle bundle, MeterCorrectionProposal proposal) {
     PeriodInputs inputs = bundle.inputs();
     var entries = new ArrayList<>(inputs.meterCorrections().getEntries());
-    entries.add(new MeterCorrection("operator:preview", inputs.interval().period(), proposal));
+    boolean isApplied = entries.removeIf(entry -> entry.proposal().equals(proposal));
+    if (!isApplied) {
+      entries.add(new MeterCorrection("operator:preview", inputs.interval().period(), proposal));
+    }
     ReadingTotals totals =
         new ReadingSummer(source, inputs)
             .sumReadings(
                 bundle.statement().ranges(),
                 MeterCorrections.create(entries, inputs.interval(), inputs.fleet()));
-    return StatementBuilder.computeNetPence(inputs, totals, source.getWorkers());
+    long changePence =
+        StatementBuilder.computeNetPence(inputs, totals, source.getWorkers())
+            - bundle.statement().netPence();
+    return isApplied ? -changePence : changePence;
   }
 
   /** Passes the entries without a period of the dispatch range that closed the period, in order. */

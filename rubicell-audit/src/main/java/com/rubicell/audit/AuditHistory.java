@@ -1,8 +1,7 @@
 package com.rubicell.audit;
-import com.rubicell.model.dispatch.MeterCorrectionProposal;
-import java.util.OptionalLong;
 
 import com.rubicell.audit.Alarm.Kind;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import com.rubicell.model.statement.StatementSummary;
@@ -18,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -81,7 +81,16 @@ final class AuditHistory {
       List<Finding> findings,
       Map<String, PartialCorrection> partialCorrections) {
     static final Snapshot EMPTY =
-        new Snapshot(FORMAT_VERSION, 0, Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
+        new Snapshot(
+            FORMAT_VERSION,
+            0,
+            Map.of(),
+            Map.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
   }
 
   private final NavigableMap<Long, Period> periods;
@@ -133,7 +142,8 @@ final class AuditHistory {
   /** Lists the periods with a baseline whose verdict a revision of {@code period} can change. */
   List<Long> listOpenBaselinePeriods(long period) {
     return openBaselines.stream()
-        .filter(claim -> claim.streamComparedPeriods(periodSeconds).anyMatch(other -> other == period))
+        .filter(
+            claim -> claim.streamComparedPeriods(periodSeconds).anyMatch(other -> other == period))
         .map(BaselineAudit.Claim::period)
         .distinct()
         .toList();
@@ -151,7 +161,9 @@ final class AuditHistory {
     }
   }
 
-  /** Requires an entry of {@code proposal} in each of its periods from the first verified one on. */
+  /**
+   * Requires an entry of {@code proposal} in each of its periods from the first verified one on.
+   */
   void expectCorrection(MeterCorrectionProposal proposal, Seal firstSeal) {
     var missingPeriods = new ArrayList<Long>();
     for (OptionalLong period = proposal.findNextPeriod(periods.firstKey(), periodSeconds);
@@ -162,7 +174,9 @@ final class AuditHistory {
     partialCorrections.put(
         proposal.computeDigest().toHex(),
         new PartialCorrection(
-            proposal.correctionId(), missingPeriods, getEndSecond(firstSeal.lastClosedPeriod() + 1)));
+            proposal.correctionId(),
+            missingPeriods,
+            getEndSecond(firstSeal.lastClosedPeriod() + 1)));
   }
 
   /** Notes that a verified revision of {@code period} has the correction with that SHA-256. */

@@ -1,7 +1,6 @@
 package com.rubicell.audit;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.LongFunction;
-import java.io.UncheckedIOException;
 
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.Checkpoint;
@@ -28,6 +27,7 @@ import com.rubicell.verifier.trust.TrustInputs;
 import com.rubicell.verifier.trust.TrustVerifier;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -39,6 +39,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 
 /** Downloads and verifies what a cluster has published since the last call. Not thread-safe. */
 final class Auditor {
@@ -353,7 +354,9 @@ final class Auditor {
     List<Long> claimPeriods =
         !periods.containsKey(period)
             ? List.of(period)
-            : bundle.statement().revision() > 0 ? history.listOpenBaselinePeriods(period) : List.of();
+            : bundle.statement().revision() > 0
+                ? history.listOpenBaselinePeriods(period)
+                : List.of();
     var judgements = new ArrayList<BaselineAudit.Judgement>();
     try {
       for (long claimPeriod : claimPeriods) {

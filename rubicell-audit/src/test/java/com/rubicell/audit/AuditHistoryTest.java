@@ -28,9 +28,11 @@ class AuditHistoryTest {
               PERIOD_SECONDS,
               Map.of(PERIOD, createPeriod(1, "a")),
               Map.of(),
-              List.of(), List.of(),
               List.of(),
-              List.of(), Map.of()));
+              List.of(),
+              List.of(),
+              List.of(),
+              Map.of()));
 
   @Test
   void reportsTheNextPeriodOnlyAfterItsEnd() {

@@ -46,9 +46,11 @@ class AuditStatementsCommandTest {
                   1800,
                   Map.of(period, verified),
                   Map.of(),
-                  List.of(), List.of(),
                   List.of(),
-                  List.of(), Map.of())));
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  Map.of())));
     }
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(

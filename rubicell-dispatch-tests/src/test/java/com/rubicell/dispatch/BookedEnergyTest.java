@@ -187,9 +187,11 @@ class BookedEnergyTest {
     long startMillis = fixture.getNowMillis();
     fixture.fetchStatus("b0");
     assertTrue(fixture.getNowMillis() - startMillis < 8);
-    fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
-    // In simulated time: several projections of 1,000 spans.
-    assertTrue(fixture.getNowMillis() - startMillis >= 8);
+    for (int i = 0; i < 20; i++) {
+      fixture.cluster.runQuery(query, DispatchReply.FleetStatus.class);
+    }
+    // In simulated time, a query of 1,000 spans takes about 2 ms, and 6 ms with its pause.
+    assertTrue(fixture.getNowMillis() - startMillis >= 20 * 5);
   }
 
   @Test

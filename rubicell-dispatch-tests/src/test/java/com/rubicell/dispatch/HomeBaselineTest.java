@@ -1,7 +1,4 @@
 package com.rubicell.dispatch;
-import com.rubicell.model.dispatch.RestrictionAddition;
-import com.rubicell.model.dispatch.Restriction;
-import java.util.ArrayList;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +12,9 @@ import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.model.dispatch.RestrictionAddition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

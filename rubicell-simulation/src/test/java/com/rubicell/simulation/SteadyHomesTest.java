@@ -1,125 +1,50 @@
 package com.rubicell.simulation;
 
-import com.rubicell.client.battery.BatteryClient;
-import com.rubicell.client.battery.BatteryClientOptions;
-import com.rubicell.client.battery.BatteryDevice;
-import com.rubicell.client.battery.ReadingOutbox;
-import com.rubicell.client.battery.ReadingQueue;
-import com.rubicell.consensus.storage.Membership;
-import com.rubicell.dispatch.request.DispatchReply.Accepted;
-import com.rubicell.dispatch.request.DispatchReply.Outcome;
-import com.rubicell.dispatch.request.DispatchReply.OutcomeUnknown;
-import com.rubicell.dispatch.request.DispatchReply.Pending;
-import com.rubicell.dispatch.request.DispatchReply.Refused;
-import com.rubicell.dispatch.request.DispatchReply;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.DispatchRequest.Append;
 import com.rubicell.dispatch.request.DispatchRequest.BatteryAction;
 import com.rubicell.dispatch.request.DispatchRequest.ChangeBatteries;
 import com.rubicell.dispatch.request.DispatchRequest.Command;
-import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.journal.Entry;
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
-import com.rubicell.loadtest.field.BatteryModel;
-import com.rubicell.loadtest.field.Household;
-import com.rubicell.loadtest.field.Inverter;
-import com.rubicell.loadtest.field.LinkModel;
-import com.rubicell.metering.ReadingRefusal;
-import com.rubicell.model.battery.BatteryState;
-import com.rubicell.model.battery.ConfirmationResult;
-import com.rubicell.model.battery.Continuation;
-import com.rubicell.model.battery.LeaseRenewal;
-import com.rubicell.model.battery.PayloadFormat;
-import com.rubicell.model.battery.ProtocolLimits;
-import com.rubicell.model.battery.SetpointView;
-import com.rubicell.model.battery.StatusExtension;
-import com.rubicell.model.csv.FleetRow;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
-import com.rubicell.model.dispatch.BidOfferPrices;
-import com.rubicell.model.dispatch.CancellationRequest;
-import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.Enrolment;
-import com.rubicell.model.dispatch.FleetChangeBatching;
-import com.rubicell.model.dispatch.FleetImportPart.Row;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.FleetImportPart.Row;
 import com.rubicell.model.dispatch.InstructionRequest;
-import com.rubicell.model.dispatch.OperatorRequest;
-import com.rubicell.model.dispatch.RatingChange;
-import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.model.dispatch.Restriction;
-import com.rubicell.model.dispatch.RestrictionAddition;
-import com.rubicell.model.dispatch.RestrictionEnd;
-import com.rubicell.model.dispatch.RevisionRequest;
-import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Seal;
-import com.rubicell.model.dispatch.ShardAddition;
-import com.rubicell.model.dispatch.ShardRebalance;
-import com.rubicell.model.dispatch.SystemPrice;
-import com.rubicell.model.reading.ReadingBatch;
-import com.rubicell.mqtt.ByteStream;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.ClusterSettings;
-import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
-import com.rubicell.security.AccessRole;
-import com.rubicell.security.Identity;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.testkit.Simulation;
-import com.rubicell.verifier.replay.BundleReplay;
-import com.rubicell.verifier.replay.PreparedSeal;
-import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;
 import com.rubicell.verifier.store.RangeSpool;
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Queue;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.apache.commons.io.file.PathUtils;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import com.rubicell.model.dispatch.Instruction;
-import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.BatteryMove;
-import com.rubicell.model.dispatch.BatteryRetirement;
-import com.rubicell.model.dispatch.Span;
-import com.rubicell.journal.EntryHeader;
 import java.util.stream.LongStream;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -214,7 +139,8 @@ class SteadyHomesTest {
     if (!followsSetpoints) {
       assertTrue(region.netPence() <= toleranceJoules / 1000, message);
     } else if (deliveredJoules >= region.assessment().instructedJ().longValueExact() * 0.99
-        && listLevels(regionIndex, period * PERIOD_SECONDS, (period + 1) * PERIOD_SECONDS).size() == 1) {
+        && listLevels(regionIndex, period * PERIOD_SECONDS, (period + 1) * PERIOD_SECONDS).size()
+            == 1) {
       assertTrue(region.payAsInstructed().shortfallJ() <= toleranceJoules, message);
     }
   }
@@ -246,7 +172,9 @@ class SteadyHomesTest {
     int home = random.nextInt(FIRST_MOVABLE_HOME, HOME_COUNT);
     switch (random.nextInt(100)) {
       case 0, 1, 2 -> startOutage(random.nextInt(1, HOME_COUNT), random.nextInt(1, 60));
-      case 3, 4, 5 -> importHomes(IntStream.range(home, Math.min(HOME_COUNT, home + 6)), _ -> random.nextInt(2));
+      case 3, 4, 5 ->
+          importHomes(
+              IntStream.range(home, Math.min(HOME_COUNT, home + 6)), _ -> random.nextInt(2));
       case 6 -> {
         if (batteries.get(home).isLinkUp() && retiredHomes.add(home)) {
           sendCommand(new ChangeBatteries(CALLER, BatteryAction.RETIRE, List.of("b" + home)));
@@ -323,7 +251,8 @@ class SteadyHomesTest {
       case BatteryRetirement retirement ->
           IntStream.of(retirement.batteryIndexes())
               .forEach(
-                  home -> regionByPeriodByHome.get(home).put(retirement.effectivePeriod(), NO_REGION));
+                  home ->
+                      regionByPeriodByHome.get(home).put(retirement.effectivePeriod(), NO_REGION));
       default ->
           payload
               .findInstruction()
@@ -341,8 +270,18 @@ class SteadyHomesTest {
     var simulation = new Simulation(seed);
     var settings =
         new ClusterSettings(
-            "homes", 1, 3, 1, 3, PERIOD_SECONDS, 2, PERIOD_SECONDS,
-            Simulation.START_TIME_MILLIS / 1000, 250, 15, 120);
+            "homes",
+            1,
+            3,
+            1,
+            3,
+            PERIOD_SECONDS,
+            2,
+            PERIOD_SECONDS,
+            Simulation.START_TIME_MILLIS / 1000,
+            250,
+            15,
+            120);
     context =
         new RunContext(
             Scenario.RANDOM_FAULTS,
@@ -373,7 +312,11 @@ class SteadyHomesTest {
       regionByPeriodByHome.add(new TreeMap<>(Map.of(0L, 2 * home / FIRST_MOVABLE_HOME % 2)));
       batteries.add(
           new SteadyHome(
-              context, gateways, eventLoop, "b" + home, new SteadyHome.Behaviour(ownUseWatts[home], followsSetpoints, stepJoules)));
+              context,
+              gateways,
+              eventLoop,
+              "b" + home,
+              new SteadyHome.Behaviour(ownUseWatts[home], followsSetpoints, stepJoules)));
       batteries.getLast().connect();
     }
   }
@@ -381,11 +324,15 @@ class SteadyHomesTest {
   private void importHomes(IntStream homes, IntUnaryOperator regionFinder) {
     var rating =
         new BatteryRating(
-            SimulatedBattery.RATED_WATTS, SimulatedBattery.RATED_WATTS, SimulatedBattery.CAPACITY_WATT_HOURS, "");
+            SimulatedBattery.RATED_WATTS,
+            SimulatedBattery.RATED_WATTS,
+            SimulatedBattery.CAPACITY_WATT_HOURS,
+            "");
     List<Row> rows =
         homes
             .filter(home -> !retiredHomes.contains(home))
-            .mapToObj(home -> new Row("b" + home, REGION_IDS.get(regionFinder.applyAsInt(home)), rating))
+            .mapToObj(
+                home -> new Row("b" + home, REGION_IDS.get(regionFinder.applyAsInt(home)), rating))
             .toList();
     if (!rows.isEmpty()) {
       sendCommand(
@@ -415,7 +362,8 @@ class SteadyHomesTest {
     for (Seal seal : seals) {
       assertTrue(spool.completeNextSeal().isPresent());
       List<Long> periods = new ArrayList<>();
-      LongStream.rangeClosed(seal.firstClosedPeriod(), seal.lastClosedPeriod()).forEach(periods::add);
+      LongStream.rangeClosed(seal.firstClosedPeriod(), seal.lastClosedPeriod())
+          .forEach(periods::add);
       settlement.prepareSeal(seal.number()).revisedPeriods().forEach(periods::add);
       for (long period : periods) {
         statementByPeriod.put(period, settlement.settlePeriod(seal.number(), period).statement());

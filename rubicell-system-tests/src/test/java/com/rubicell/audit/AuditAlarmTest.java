@@ -1,7 +1,4 @@
 package com.rubicell.audit;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
@@ -20,10 +17,13 @@ import com.rubicell.settlement.market.LikeDayBaselines;
 import com.rubicell.vectors.SyntheticJournals;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One home exports 1 kW. A measured baseline is used in the period after its measurement. */
 class AuditAlarmTest {

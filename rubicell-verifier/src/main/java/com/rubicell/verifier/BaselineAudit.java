@@ -102,7 +102,8 @@ public final class BaselineAudit {
       int[] members = batteries[inputs.fleet().regionIds().indexOf(claim.regionId())];
       if (members.length == 0) {
         judgements.put(
-            claim, new Judgement(claim, claim.powerW() == 0 ? Verdict.MATCH : Verdict.MISMATCH, true));
+            claim,
+            new Judgement(claim, claim.powerW() == 0 ? Verdict.MATCH : Verdict.MISMATCH, true));
       } else if (claim.streamComparedPeriods(periodSeconds).anyMatch(other -> other > period)) {
         judgements.put(claim, new Judgement(claim, Verdict.MISMATCH, true));
       } else if (Arrays.equals(members, batteriesByMatch.get(claim.withoutPeriod()))) {
@@ -165,7 +166,10 @@ public final class BaselineAudit {
 
   /** An old measurement is the latest one only if the region has been instructed recently. */
   private Verdict judgeOldClaim(
-      PeriodInputs inputs, int region, long useSecond, LongFunction<Optional<Source>> sourceFinder) {
+      PeriodInputs inputs,
+      int region,
+      long useSecond,
+      LongFunction<Optional<Source>> sourceFinder) {
     PeriodInterval interval = inputs.interval();
     long fromMillis = (useSecond - MAX_AGE_SECONDS) * PeriodInterval.MILLIS_PER_SECOND;
     long lastMillis = findInstructedMillis(inputs, region, interval.clampToOffset(useSecond));

@@ -60,7 +60,8 @@ public final class BundleVerifier {
   private final RevisionCache revisionCache = new RevisionCache();
   private final BaselineAudit baselineAudit = new BaselineAudit();
   private final boolean checksBaselines;
-  private final NavigableMap<Long, List<BaselineAudit.Judgement>> baselinesByPeriod = new TreeMap<>();
+  private final NavigableMap<Long, List<BaselineAudit.Judgement>> baselinesByPeriod =
+      new TreeMap<>();
   private final Map<Long, Path> directoryByPeriod = new HashMap<>();
 
   /** A baseline is usually measured in the previous period, which then needs no second replay. */

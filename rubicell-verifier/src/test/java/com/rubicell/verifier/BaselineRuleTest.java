@@ -1,5 +1,4 @@
 package com.rubicell.verifier;
-import com.rubicell.model.dispatch.BatteryMove;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
@@ -7,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
@@ -374,7 +374,8 @@ class BaselineRuleTest {
     startJournals(PAY_AS_INSTRUCTED.withVersion(5), 4);
     if (isMoved) {
       journals.appendEntry(
-          new BatteryMove(CALLER, PERIOD + 1, List.of("south"), new int[] {2, 3}, new int[] {1, 1}));
+          new BatteryMove(
+              CALLER, PERIOD + 1, List.of("south"), new int[] {2, 3}, new int[] {1, 1}));
     }
     journals.advanceTime(START_MILLIS + 1_790_000);
     batteryCount = isMoved ? 4 : 2;
@@ -403,7 +404,9 @@ class BaselineRuleTest {
     journals.appendBooking("cease", START_MILLIS + 1000L * ceaseSecond, 0, 1, 0);
     journals.appendEntry(
         new MeasuredBaseline(
-            CALLER, PERIOD, List.of(new Measurement(0, 1000, START_SECOND + 20, START_SECOND + 30))));
+            CALLER,
+            PERIOD,
+            List.of(new Measurement(0, 1000, START_SECOND + 20, START_SECOND + 30))));
     journals.appendBooking("a", START_MILLIS + 1_500_000, 5000, 10, PRICE);
     settlePeriod();
 

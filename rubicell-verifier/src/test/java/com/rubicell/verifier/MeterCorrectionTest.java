@@ -1,6 +1,4 @@
 package com.rubicell.verifier;
-import com.rubicell.testkit.KnownIssue;
-import com.rubicell.model.dispatch.MeasuredBaseline;
 
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
@@ -9,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.HouseholdJournals;
 import com.rubicell.vectors.SyntheticJournals;
@@ -108,7 +108,11 @@ class MeterCorrectionTest {
     String output = VerifierRun.runCommand("explain", lastBundle).output();
     assertEquals(
         List.of(false, true),
-        output.lines().filter(line -> line.contains("faulty meter")).map(line -> line.contains(" 120 ")).toList(),
+        output
+            .lines()
+            .filter(line -> line.contains("faulty meter"))
+            .map(line -> line.contains(" 120 "))
+            .toList(),
         output);
   }
 

@@ -16,8 +16,8 @@ import java.util.OptionalLong;
 
 /**
  * Averages each region's output while it follows no instruction, during one leadership. It keeps
- * <em>relative</em> powers, which lack {@link OwnUseTable#getTransferredWatts}. A battery that joins
- * or leaves a region therefore takes its own use along, also in an earlier measurement.
+ * <em>relative</em> powers, which lack {@link OwnUseTable#getTransferredWatts}. A battery that
+ * joins or leaves a region therefore takes its own use along, also in an earlier measurement.
  */
 final class BaselineMeter {
   /** The longest dead time that dispatch allows for. Until then, output can still be instructed. */
@@ -140,7 +140,8 @@ final class BaselineMeter {
     long second = toSampledSecond(timeMillis);
     excludeTransfers(fleet.getRegion(regionIndex), span, second);
     span.lastInstructedMillis =
-        Math.max(span.lastInstructedMillis, source.getLastInstructedMillis(regionIndex, timeMillis));
+        Math.max(
+            span.lastInstructedMillis, source.getLastInstructedMillis(regionIndex, timeMillis));
     if ((span.lastInstructedMillis > 0 && timeMillis < span.lastInstructedMillis + RECOVERY_MILLIS)
         || second < span.resumptionSecond
         || (!span.samples.isEmpty() && span.samples.getLast().second() >= second)) {

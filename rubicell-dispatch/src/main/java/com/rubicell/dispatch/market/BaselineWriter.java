@@ -162,19 +162,22 @@ final class BaselineWriter {
     for (int regionIndex : regionIndexes) {
       RegionMarket region = ledger.getRegion(regionIndex);
       Optional<Measurement> journaled = region.findFixedMeasurement(period);
-      boolean isTooLate = !isReplaceable && period <= currentPeriod && region.isBaselineFixed(period);
+      boolean isTooLate =
+          !isReplaceable && period <= currentPeriod && region.isBaselineFixed(period);
       if (journaled.isEmpty() ? !isTooLate : isDue && isReplaceable) {
         meter
             .findMeasurement(regionIndex, period, timeMillis)
             .filter(own -> !journaled.equals(Optional.of(own)))
             .filter(
-                own -> isReplaceable || BaselineMeter.isComplete(own) || period <= currentPeriod + 1)
+                own ->
+                    isReplaceable || BaselineMeter.isComplete(own) || period <= currentPeriod + 1)
             .ifPresent(measurements::add);
       }
     }
     if (!measurements.isEmpty()) {
       // A later leader must continue the instruction with the same measurement.
-      writeIdleOutput(measurements.stream().mapToInt(Measurement::regionIndex).toArray(), timeMillis);
+      writeIdleOutput(
+          measurements.stream().mapToInt(Measurement::regionIndex).toArray(), timeMillis);
       appender.appendEntry(
           new MeasuredBaseline(MarketLedger.LEADER_CALLER, period, measurements), timeMillis);
     }

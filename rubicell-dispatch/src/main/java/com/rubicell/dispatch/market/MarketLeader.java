@@ -1,27 +1,20 @@
 package com.rubicell.dispatch.market;
-import com.rubicell.dispatch.fleet.Fleet;
 
+import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
-import com.rubicell.model.dispatch.MeasuredBaseline;
-import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Makes sure that every period of an accepted instruction has journaled prices and a baseline,

@@ -1,10 +1,4 @@
 package com.rubicell.dispatch.market;
-import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
-import com.rubicell.model.dispatch.Seal;
-import com.rubicell.protocol.Since;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Collections;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.request.MeterCorrectionList;
@@ -15,13 +9,19 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
+import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Since;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** The proposed meter corrections, and the progress of the approved ones. */
 public final class MeterCorrectionLedger {
@@ -54,7 +54,8 @@ public final class MeterCorrectionLedger {
       @Since(7) boolean isAbridged) {
     Correction abridge() {
       Row earliest = Collections.min(proposal.rows(), Comparator.comparingLong(Row::startSecond));
-      var abridged = new MeterCorrectionProposal("", proposal.correctionId(), "", List.of(earliest));
+      var abridged =
+          new MeterCorrectionProposal("", proposal.correctionId(), "", List.of(earliest));
       return new Correction(abridged, digest, state, decidedBy, nextPeriod, /* isAbridged= */ true);
     }
 
@@ -80,14 +81,26 @@ public final class MeterCorrectionLedger {
       case MeterCorrectionProposal proposal ->
           correctionById.putLast(
               proposal.correctionId(),
-              new Correction(proposal, proposal.computeDigest(), State.PENDING, "", 0, /* isAbridged= */ false));
+              new Correction(
+                  proposal,
+                  proposal.computeDigest(),
+                  State.PENDING,
+                  "",
+                  0,
+                  /* isAbridged= */ false));
       case MeterCorrectionDecision decision -> {
         Correction item = correctionById.get(decision.correctionId());
         if (item != null && decision.approvedDigest().orElse(item.digest()).equals(item.digest())) {
           State state = decision.approvedDigest().isPresent() ? State.APPROVED : State.REJECTED;
           correctionById.putLast(
               decision.correctionId(),
-              new Correction(item.proposal(), item.digest(), state, decision.caller(), 0, /* isAbridged= */ false));
+              new Correction(
+                  item.proposal(),
+                  item.digest(),
+                  state,
+                  decision.caller(),
+                  0,
+                  /* isAbridged= */ false));
           removeOldCorrections();
         }
       }
@@ -100,7 +113,8 @@ public final class MeterCorrectionLedger {
                 proposal.computeDigest(),
                 isLast ? State.APPLIED : State.APPROVED,
                 caller,
-                period + 1, /* isAbridged= */ false));
+                period + 1,
+                /* isAbridged= */ false));
         removeOldCorrections();
       }
       case Seal seal -> {

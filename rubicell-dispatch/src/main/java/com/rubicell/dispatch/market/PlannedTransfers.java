@@ -49,7 +49,8 @@ final class PlannedTransfers {
   /** Reads the batteries that will leave the region. */
   void updateRegion(int regionIndex) {
     Region region = fleet.getRegion(regionIndex);
-    Departures previous = departuresBySource.getOrDefault(regionIndex, new Departures(-1, Map.of()));
+    Departures previous =
+        departuresBySource.getOrDefault(regionIndex, new Departures(-1, Map.of()));
     if (previous.enrolmentVersion() == region.getEnrolmentVersion()) {
       return;
     }
@@ -73,7 +74,8 @@ final class PlannedTransfers {
       int destination =
           fleet.getBattery(fleet.getBatteryIndex(regionIndex, offset)).plannedRegionIndex();
       if (destination != regionIndex) {
-        addTransfer(departures, destination, new Transfer(1, region.getOwnUse().getWatts(offset)), 1);
+        addTransfer(
+            departures, destination, new Transfer(1, region.getOwnUse().getWatts(offset)), 1);
       }
     }
     return departures;

@@ -21,7 +21,8 @@ final class FixedOutput implements OutputSource {
         && spans.stream()
             .anyMatch(
                 level ->
-                    level.startMillis() < span.endMillis() && span.startMillis() < level.endMillis());
+                    level.startMillis() < span.endMillis()
+                        && span.startMillis() < level.endMillis());
   }
 
   @Override

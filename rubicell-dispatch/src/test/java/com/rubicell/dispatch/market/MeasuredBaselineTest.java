@@ -1,32 +1,32 @@
 package com.rubicell.dispatch.market;
-import com.rubicell.testkit.KnownIssue;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import java.util.OptionalLong;
-import java.util.Arrays;
-import com.rubicell.dispatch.fleet.Fleet;
-import com.rubicell.model.dispatch.RegionAvailability;
-import com.rubicell.model.dispatch.Span;
-import com.rubicell.model.dispatch.BatteryMove;
-import com.rubicell.model.dispatch.BatteryRating;
-import com.rubicell.model.dispatch.Enrolment;
-import com.rubicell.model.dispatch.OwnUseEntry;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.Baseline;
+import com.rubicell.model.dispatch.BatteryMove;
+import com.rubicell.model.dispatch.BatteryRating;
+import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.OwnUseEntry;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
+import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,7 +79,8 @@ class MeasuredBaselineTest {
     long watts = getLastMeasurement().watts();
 
     KnownIssue.expectFailure(
-        "meters of 10 Wh show nothing of 400 W in 10 s", () -> assertEquals(2400, (double) watts, 480));
+        "meters of 10 Wh show nothing of 400 W in 10 s",
+        () -> assertEquals(2400, (double) watts, 480));
   }
 
   @Test
@@ -172,7 +173,9 @@ class MeasuredBaselineTest {
             .toList());
   }
 
-  /** All six batteries are connected, and one battery's released output says nothing of the rest. */
+  /**
+   * All six batteries are connected, and one battery's released output says nothing of the rest.
+   */
   @ParameterizedTest
   @CsvSource({"4, 6", "5, 6", "4, 5", "5, 5"})
   void usesTheStoredOwnUseOfARegionThatWasNeverIdleOnlyIfItIsComplete(int version, int knownCount) {
@@ -310,7 +313,8 @@ class MeasuredBaselineTest {
     int[] values = new int[offsets.length];
     Arrays.fill(values, watts);
     fleet.applyOwnUse(
-        new OwnUseEntry(List.of(OwnUseEntry.Region.encodeRows(0, offsets, values, offsets.length))));
+        new OwnUseEntry(
+            List.of(OwnUseEntry.Region.encodeRows(0, offsets, values, offsets.length))));
   }
 
   private void runMeters(int stepJoules, int durationSeconds) {
@@ -360,8 +364,8 @@ class MeasuredBaselineTest {
         (entry, _) -> {
           appliedLedger.applyEntry(entry);
           if (entry instanceof MeasuredBaseline baseline) {
- entries.add(baseline);
-}
+            entries.add(baseline);
+          }
           return entries.size();
         });
   }

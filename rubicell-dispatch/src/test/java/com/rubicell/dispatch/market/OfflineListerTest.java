@@ -1,5 +1,4 @@
 package com.rubicell.dispatch.market;
-import com.rubicell.model.dispatch.OwnUseEntry;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,6 +8,7 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.settlement.Ruleset;
@@ -55,7 +55,8 @@ class OfflineListerTest {
   void givesEachBatteryItsOwnUse() {
     setState(1, RegionAvailability.SLOW_LINK, IntStream.range(0, 20));
     fleet.applyOwnUse(
-        new OwnUseEntry(List.of(OwnUseEntry.Region.encodeRows(0, new int[] {1}, new int[] {-700}, 1))));
+        new OwnUseEntry(
+            List.of(OwnUseEntry.Region.encodeRows(0, new int[] {1}, new int[] {-700}, 1))));
 
     OfflineBatteries entry = createLister(fleet, 5).takeNextEntry(97_000).orElseThrow();
     assertArrayEquals(new int[] {0, 2}, entry.batteryIndexes());
@@ -71,7 +72,8 @@ class OfflineListerTest {
     assertEquals(Optional.empty(), lister.takeNextEntry(50_000));
 
     enrolBatteries(2, 50);
-    assertArrayEquals(new int[] {50, 51}, lister.takeNextEntry(50_020).orElseThrow().batteryIndexes());
+    assertArrayEquals(
+        new int[] {50, 51}, lister.takeNextEntry(50_020).orElseThrow().batteryIndexes());
   }
 
   private void enrolBatteries(int count, long fromSecond) {

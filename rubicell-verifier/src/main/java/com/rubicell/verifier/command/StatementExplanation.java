@@ -261,7 +261,10 @@ final class StatementExplanation {
     return Optional.of(table);
   }
 
-  /** Lists the meter corrections of the selected region, or of all. A region's last row has their total change. */
+  /**
+   * Lists the meter corrections of the selected region, or of all. A region's last row has their
+   * total change.
+   */
   Optional<Table> describeMeterCorrections() {
     var table =
         new Table(

@@ -231,7 +231,9 @@ public final class BundleReplay {
         selected -> selected.forEach(consumer));
   }
 
-  /** Passes the reading batches whose headers {@code filter} accepts, by seal, journal and index. */
+  /**
+   * Passes the reading batches whose headers {@code filter} accepts, by seal, journal and index.
+   */
   public void readReadings(
       ReplayedBundle bundle,
       Predicate<EntryHeader> filter,

@@ -20,6 +20,7 @@
 
 **Fix.** An expiry that is answered before its deadline shows such a lag. The link's window then grows by an allowance, which doubles and adds the time that was left, and which falls by 1 ms for each
 applied setpoint. Every deadline stays within the grant. A lag that no window covers, above about 190 ms, is [reported as a failure](refusing-battery-keeps-share.md) after 45 s.
+`BatteryClient` also sends a large hub's statuses in a message of their own. They are shorter than the answers to the hub's probes, so any link that is not `slow_link` carries them in time.
 
 **Rejected.** Moving the uptime mapping forward on such an expiry. A battery also answers `expired` when its inverter is unreachable, and a mapping that is ahead lets a setpoint start after its deadline, against P2.
 

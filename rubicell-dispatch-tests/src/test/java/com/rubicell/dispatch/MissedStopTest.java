@@ -10,6 +10,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import java.time.Duration;
+import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -169,6 +170,17 @@ class MissedStopTest {
     fixture.runForMillis(14_500);
 
     assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis()));
+  }
+
+  @Test
+  void stopsRetiredBatteryThatReconnectsToARestartedGateway() {
+    retireAfterDisconnection();
+    fixture.restartGateway();
+    reconnectBattery();
+
+    KnownIssue.expectFailure(
+        "a retired battery that returns to a restarted gateway runs until its lease ends",
+        () -> assertEquals(0, inverter.state.getPowerWatts(fixture.getUptimeMillis())));
   }
 
   @Test

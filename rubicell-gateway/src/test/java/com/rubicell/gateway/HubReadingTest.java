@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -189,6 +190,33 @@ class HubReadingTest {
     hub.runSeconds(2);
     assertEquals(Collections.nCopies(resendCount, 0), hub.takeReasonCodes());
     assertEquals(resendCount - 1, gateway.getUploader().getStatistics().duplicateCount());
+  }
+
+  @Test
+  void answersAForeignReadingSoThatItLeavesTheLibrarysWindow() {
+    long departureSecond = moveBattery("h2");
+    JsonClient hub = connectHub();
+    hub.sendReport(formatReading("b2", departureSecond + 1, 1));
+    hub.runSeconds(10);
+
+    KnownIssue.expectFailure(
+        "a reading of another hub's battery blocks a hub without reason codes",
+        () -> assertEquals(1, hub.takeReasonCodes().size()));
+  }
+
+  @Test
+  void keepsTheReadingsOfAMistypedHubThroughARetirement() {
+    long departureSecond = moveBattery("mistyped");
+    fixture.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("b2")));
+    fixture.simulation.runFor(Duration.ofSeconds(fixture.settings.periodSeconds() + 1));
+
+    List<Integer> codes = sendReading(connectHub(), "b2", departureSecond + 1);
+
+    KnownIssue.expectFailure(
+        "retiring a battery with a wrong hub_id refuses its waiting readings",
+        () -> assertFalse(codes.contains(0x83)));
   }
 
   @Test

@@ -57,6 +57,12 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
   /** Other records leave room for a full message of readings in the same packet. */
   private static final int MAX_CONTROL_BYTES = 32 * 1024;
 
+  /**
+   * Statuses beyond one TCP segment get a message of their own. A gateway reads only whole
+   * messages, so the upload time of the readings would shorten every setpoint's deadline.
+   */
+  private static final int MAX_SHARED_STATUS_BYTES = 1400;
+
   /** Half of the gateway's limit, so that a backlog leaves room for live readings. */
   private static final int MAX_BACKLOG_MESSAGE_COUNT = ProtocolLimits.MAX_UNACKNOWLEDGED_COUNT / 2;
 
@@ -277,6 +283,9 @@ final class GatewayConnection extends MqttConnection implements CommandHandler {
       writeStatus(slot);
     }
     requestCredit();
+    if (reports.getLength() > MAX_SHARED_STATUS_BYTES) {
+      publishRecords(reports, Topic.Kind.REPORT, NO_PACKET_ID);
+    }
     store.takeDeferredReadings(
         attachedSlots, message -> publishReadings(Topic.Kind.REPORT, message));
     while (store.hasLiveReadings()

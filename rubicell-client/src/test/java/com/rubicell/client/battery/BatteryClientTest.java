@@ -259,6 +259,20 @@ class BatteryClientTest {
     assertNotEquals(silent, stream);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30})
+  void largeHubSendsItsStatusesAheadOfItsReadings(int batteryCount) {
+    BatteryClient hub = connectHub(ReadingOutbox.useMemoryOnly(), batteryCount);
+    for (int slot = 0; slot < batteryCount; slot++) {
+      sendCommand("{'type':'attached','slot':" + slot + "}");
+    }
+    assertTrue(hub.addReading(0, 11, 100, 0));
+    runSeconds(1);
+
+    assertTrue(stream.hasSent("'second':11"));
+    assertEquals(batteryCount == 30, stream.hasSent("[{'type':'reading'"));
+  }
+
   @Test
   void connectsAHubWhoseFirstDeviceGivesNoId() {
     batteryIds.addAll(Arrays.asList(null, "second", null));
@@ -1030,8 +1044,12 @@ class BatteryClientTest {
     return connectHub(ReadingOutbox.useMemoryOnly());
   }
 
-  /** Replaces {@link #client} with a hub of two slots. */
   private BatteryClient connectHub(ReadingOutbox outbox) {
+    return connectHub(outbox, 2);
+  }
+
+  /** Replaces {@link #client} with a hub. */
+  private BatteryClient connectHub(ReadingOutbox outbox, int batteryCount) {
     client.close();
     var hub =
         new BatteryClient(
@@ -1042,7 +1060,7 @@ class BatteryClientTest {
                 0,
                 PayloadFormat.JSON,
                 this::openStream),
-            List.of(new RecordingDevice(), new RecordingDevice()),
+            Collections.nCopies(batteryCount, new RecordingDevice()),
             outbox,
             failures::add);
     hub.connect();

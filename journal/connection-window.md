@@ -15,9 +15,10 @@ instructions beyond the hub's rate starve no battery. `SendLimiter` counts only 
 | Rule | Reason |
 |---|---|
 | There is no limit at first | A healthy hub gets a fan-out in one write, as before. A slow one wastes two rounds, once for each connection |
-| A battery's second expiry in a row, or a missing answer, reduces the size | About 2.6% of field round trips are late. Reacting to each would cost a healthy hub several round trips for its next fan-out |
+| A battery's second failure in a row reduces the size, if it is an expiry and no later setpoint has overtaken that battery | About 2.6% of field round trips are late. Reacting to each would cost a healthy hub several round trips for its next fan-out |
 | The size is the count in flight, scaled so that its queue takes half of the time that a deadline leaves | It needs one measurement. Halving needs five rounds of 3 s for a hub of 2,500 that takes 1.2 ms for each |
 | It grows by the same formula, at most fourfold, from a setpoint in the window's second half | See below |
+| A full window without a measurable queue returns to the largest size that has worked | A stall of a healthy connection then costs one round trip |
 | Setpoints on a limited connection get the longest deadline | A battery's round trip then depends on its position in the queue, so its last one predicts nothing |
 | A stop without room is first sent as a revocation | That has no deadline |
 
@@ -27,10 +28,13 @@ instructions beyond the hub's rate starve no battery. `SendLimiter` counts only 
 
 - **Growth from every answer** (tried). With 5 ms for each setpoint, the size rose to 41 where 24 fits, and 12 of 1,800 setpoints expired. Part of the count in flight is on the way back and in no queue,
   which matters when a count of 10 is multiplied by four. With growth only from the second half, none expires. A window of 20 then needs two fan-outs instead of one to regain 600.
+- **A missing answer as a loss** (tried, in `de7a55c4`). One battery that its hub had lost reduced the window of the other 599 to 4. So did 50 with slow links behind the hub.
+  A connection delivers in order, so only an answer that is late, and not overtaken, shows a queue. It counts even after its timeout.
 - **One more for each timely answer** (rejected by argument). The first answers of every fan-out are timely, so the size would grow until it fails again.
 - **Each battery's own least round trip as the base** (rejected by argument). It includes the queue of the packet in which it was measured.
 
 ## What remains
 
 Probes, renewals and continuations have no deadline and are outside the window. A hub whose probes alone take over 200 ms is `slow_link`, and is not offered.
+On a limited connection, a battery that does not answer occupies its position for about 3 s.
 A hub's batteries are offered however long a whole fan-out takes: 2,500 at 1.2 ms each need over 3 s.

@@ -21,11 +21,11 @@ final class SlowConnectionTest {
   private final TestHub hub = new TestHub(cluster, hubBatteries, gateway);
 
   @ParameterizedTest
-  @CsvSource({"600, false", "2000, false", "1200, true", "5000, true"})
+  @CsvSource({"600, false", "2000, false", "6000, false", "1200, true", "5000, true"})
   void slowHubGetsEverySetpointAtAThirdOfItsRate(long setpointMicros, boolean relaysSingly) {
     slowHub(setpointMicros, relaysSingly);
     cluster.submitInstruction(0, 1000);
-    cluster.runForMillis(12_000);
+    cluster.runForMillis(20_000);
     cluster.assertRegionFollows(0, 1000);
 
     long expiredCount = gateway.delivery.getStatistics().expiredCount();
@@ -67,6 +67,20 @@ final class SlowConnectionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hubThatBecomesSlowGetsEverySetpoint(boolean relaysSingly) {
+    cluster.runForMillis(5000);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(1000);
+    slowHub(2000, relaysSingly);
+    for (int watts = 2000; watts <= 4000; watts += 1000) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(watts == 2000 ? 12_000 : 3000);
+      cluster.assertRegionFollows(0, watts);
+    }
+  }
+
   @Test
   void hubRegainsItsRateOnceItsLinkIsFastAgain() {
     slowHub(5000, /* relaysSingly= */ false);
@@ -82,6 +96,27 @@ final class SlowConnectionTest {
     cluster.submitInstruction(0, 3000);
     cluster.runForMillis(25);
     cluster.assertRegionFollows(0, 3000);
+  }
+
+  /** A battery with the delay 0 is lost. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "50, 0", "1, 200", "50, 200"})
+  void lostOrSlowBatteriesOfAFastHubDoNotLimitItsOthers(int failedCount, int delayMillis) {
+    cluster.runForMillis(5000);
+    cluster.submitInstruction(0, 1000);
+    cluster.runForMillis(1000);
+    for (int count = 0; count < failedCount; count++) {
+      TestBattery battery = hubBatteries.get(12 * count + 1);
+      battery.isReachable = delayMillis > 0;
+      battery.delayMillis = delayMillis;
+    }
+    for (int watts = 2000; watts <= 4000; watts += 1000) {
+      cluster.submitInstruction(0, watts);
+      cluster.runForMillis(25);
+      int offset = REGION_SIZE - 1;
+      assertEquals(watts + offset, hubBatteries.get(offset).getPowerWatts());
+      cluster.runForMillis(3500);
+    }
   }
 
   @ParameterizedTest

@@ -65,6 +65,9 @@ public final class BatteryLink {
   private long slowSinceMillis;
   private boolean isSlow;
 
+  /** Whether the hub's other batteries have overtaken this one since its last applied setpoint. */
+  boolean isOvertaken;
+
   /** The time spent on setpoints that the battery has not applied, since the last that it has. */
   private int refusedMillis;
 
@@ -183,6 +186,7 @@ public final class BatteryLink {
 
   void recordAppliedSetpoint() {
     refusedMillis = 0;
+    isOvertaken = false;
     uploadAllowanceMillis = Math.max(0, uploadAllowanceMillis - 1);
   }
 

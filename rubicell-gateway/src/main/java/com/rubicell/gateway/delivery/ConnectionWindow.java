@@ -23,12 +23,25 @@ final class ConnectionWindow {
   boolean isListed;
 
   int sessionCount;
-  int inFlightCount;
+
+  private int inFlightCount;
+
+  /** The most in flight since the last timely answer. A late answer may follow its timeout. */
+  private int peakInFlightCount;
 
   private int size = Integer.MAX_VALUE;
+
+  /** The most that have arrived together in the target time, which undoes a needless reduction. */
+  private int provenSize;
+
   private int minRoundTripMillis = Short.MAX_VALUE;
   private long agingMillis;
+
   private long reductionMillis = SessionTiming.NO_TIME;
+
+  // The last sent of the setpoints that have arrived in time.
+  private long deliveredSentMillis = SessionTiming.NO_TIME;
+  private int deliveredPosition;
 
   /** In a gateway's backlog, the answers that would make room have probably arrived already. */
   boolean hasRoom(long gatewayLagMillis) {
@@ -40,6 +53,16 @@ final class ConnectionWindow {
     return size < sessionCount;
   }
 
+  /** Returns the setpoint's position, which is the number in flight with it. */
+  int addSetpoint() {
+    peakInFlightCount = Math.max(peakInFlightCount, ++inFlightCount);
+    return inFlightCount;
+  }
+
+  void removeSetpoint() {
+    inFlightCount--;
+  }
+
   void recordRoundTrip(long roundTripMillis, long nowMillis) {
     if (nowMillis - agingMillis >= AGING_INTERVAL_MILLIS) {
       agingMillis = nowMillis;
@@ -48,27 +71,46 @@ final class ConnectionWindow {
     minRoundTripMillis = (int) Math.min(minRoundTripMillis, roundTripMillis);
   }
 
-  /**
-   * Records a setpoint that arrived in time. {@code position} is the number in flight when it was
-   * sent, itself included.
-   */
-  void recordDelivery(int position, long roundTripMillis, int windowMillis) {
-    // A short queue is measured too coarsely to predict a long one.
-    if (position > size / 2) {
-      size = Math.max(size, computeSize(position, roundTripMillis, windowMillis));
-    }
+  /** Returns whether a later setpoint has arrived in time, so that no queue delayed this one. */
+  boolean isOvertaken(int position, long sentMillis) {
+    return sentMillis < deliveredSentMillis
+        || (sentMillis == deliveredSentMillis && position < deliveredPosition);
   }
 
-  /**
-   * Records a setpoint that expired again, or got no answer, while it still counts as in flight.
-   * {@code inputLagMillis} of the time since {@code sentMillis} may be the gateway's own.
-   */
-  void recordLoss(long sentMillis, long inputLagMillis, long nowMillis, int windowMillis) {
-    int newSize = computeSize(inFlightCount, nowMillis - sentMillis - inputLagMillis, windowMillis);
+  /** Records a setpoint that arrived in time. */
+  void recordDelivery(int position, long sentMillis, long nowMillis, int windowMillis) {
+    if (!isOvertaken(position, sentMillis)) {
+      deliveredSentMillis = sentMillis;
+      deliveredPosition = position;
+    }
+    peakInFlightCount = inFlightCount;
+    // A short queue is measured too coarsely to predict a long one.
+    boolean fillsWindow = position > size / 2;
+    if (!fillsWindow && position <= provenSize) {
+      return;
+    }
+    int newSize = computeSize(position, nowMillis - sentMillis, windowMillis);
+    if (fillsWindow) {
+      if (newSize >= MAX_GROWTH_FACTOR * position && provenSize > newSize) {
+        newSize = provenSize;
+        provenSize = 0;
+      }
+      size = Math.max(size, newSize);
+    }
+    provenSize = Math.max(provenSize, Math.min(position, newSize));
+  }
+
+  /** {@code inputLagMillis} of the time since {@code sentMillis} may be the gateway's own. */
+  void recordExpiry(long sentMillis, long inputLagMillis, long nowMillis, int windowMillis) {
+    int newSize =
+        Math.max(
+            MIN_SIZE,
+            computeSize(peakInFlightCount, nowMillis - sentMillis - inputLagMillis, windowMillis));
     // The setpoints that left before a reduction say nothing about the new size.
-    if (sentMillis > reductionMillis && newSize < inFlightCount) {
-      size = Math.min(size, Math.max(MIN_SIZE, newSize));
+    if (sentMillis > reductionMillis && newSize < peakInFlightCount) {
+      size = Math.min(size, newSize);
       reductionMillis = nowMillis;
+      peakInFlightCount = 0;
     }
   }
 
@@ -81,8 +123,9 @@ final class ConnectionWindow {
         Math.max(
             RoundTripEstimate.MARGIN_MILLIS,
             (BatteryLink.computeMaxWindowMillis(windowMillis) - minRoundTripMillis) / 2);
-    long queueMillis =
-        Math.max(roundTripMillis - minRoundTripMillis, targetMillis / MAX_GROWTH_FACTOR);
-    return (int) ((long) setpointCount * targetMillis / queueMillis);
+    long queueMillis = roundTripMillis - minRoundTripMillis;
+    return queueMillis * MAX_GROWTH_FACTOR <= targetMillis
+        ? MAX_GROWTH_FACTOR * setpointCount
+        : (int) ((long) setpointCount * targetMillis / queueMillis);
   }
 }

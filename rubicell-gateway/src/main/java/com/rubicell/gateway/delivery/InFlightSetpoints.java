@@ -161,8 +161,12 @@ final class InFlightSetpoints {
     if (isExpired && spareMillis > 0) {
       session.link.recordEarlyExpiry(spareMillis, settings.deliveryWindowMillis());
     }
-    if (session.group.isShared()) {
-      updateWindow(session, attempt, isExpired, nowMillis);
+    int position = session.region.attempts.getPosition(attempt);
+    if (session.group.isShared() && isExpired) {
+      recordExpiry(session, position, sentMillis, nowMillis);
+    } else if (session.group.isShared()) {
+      session.window.recordDelivery(
+          position, sentMillis, nowMillis, settings.deliveryWindowMillis());
     }
     session.state.recordAnswer(attempt, batch, result);
     recordRoundTrip(
@@ -189,21 +193,28 @@ final class InFlightSetpoints {
     }
   }
 
-  /** One expiry indicates a late packet, and only a battery's second one a lack of bandwidth. */
-  private void updateWindow(
-      BatterySession session, int attempt, boolean isExpired, long nowMillis) {
-    Attempts attempts = session.region.attempts;
-    long sentMillis = attempts.getSentMillis(attempt);
-    int windowMillis = settings.deliveryWindowMillis();
-    if (!isExpired) {
-      session.window.recordDelivery(
-          attempts.getPosition(attempt), nowMillis - sentMillis, windowMillis);
-    } else if (session.link.hasFailed()) {
-      session.window.recordLoss(
+  /** Records the expiry of a setpoint whose answer the gateway no longer waits for. */
+  void recordOverdueExpiry(BatterySession session, long deadlineUptimeMillis, long nowMillis) {
+    long overdueMillis = session.link.toUptimeMillis(nowMillis) - deadlineUptimeMillis;
+    // The refusal of a revocation has the deadline 0, and that of a renewal a future one.
+    if (session.group.isShared() && deadlineUptimeMillis > 0 && overdueMillis > 0) {
+      recordExpiry(
+          session, /* position= */ Integer.MAX_VALUE, nowMillis - overdueMillis, nowMillis);
+    }
+  }
+
+  /**
+   * One expiry indicates a late packet, and only a battery's second failure a lack of bandwidth. A
+   * missing answer shows none, because the hub may have lost that battery.
+   */
+  private void recordExpiry(BatterySession session, int position, long sentMillis, long nowMillis) {
+    session.link.isOvertaken |= session.window.isOvertaken(position, sentMillis);
+    if (session.link.hasFailed() && !session.link.isOvertaken) {
+      session.window.recordExpiry(
           sentMillis,
           session.link.computeInputLagMillis(clock.getInputLagMillis()),
           nowMillis,
-          windowMillis);
+          settings.deliveryWindowMillis());
     }
   }
 }

@@ -75,13 +75,9 @@ final class SessionExaminer {
             - session.link.computeInputLagMillis(clock.getInputLagMillis())
             - SessionTiming.ANSWER_TIMEOUT_MILLIS
             - windowMillis;
-    boolean isSetpointUnanswered = session.state.hasAttemptBefore(limitMillis);
+    boolean isSetpointUnanswered = session.state.recordAnswerTimeout(limitMillis);
     if (isSetpointUnanswered) {
-      if (session.group.isShared()) {
-        session.window.recordLoss(limitMillis, clock.getInputLagMillis(), nowMillis, windowMillis);
-      }
       session.link.recordRefusedSetpoint(limitMillis, clock.getInputLagMillis(), nowMillis);
-      session.state.recordAnswerTimeout(limitMillis);
     }
     if (session.state.hasContinuationBefore(inputMillis - DeliveryTiming.DEPRIORITIZATION_MILLIS)) {
       session.state.recordContinuationTimeout();

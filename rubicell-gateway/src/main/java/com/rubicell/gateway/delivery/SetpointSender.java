@@ -124,8 +124,12 @@ final class SetpointSender {
       if (session.window.isListed) {
         scheduler.scheduleSlice();
       }
-    } else if (result != ConfirmationResult.EXPIRED
-        || !session.state.recordRefusal(setpointIndex)) {
+    } else if (result == ConfirmationResult.EXPIRED) {
+      inFlight.recordOverdueExpiry(session, deadlineUptimeMillis, nowMillis);
+      if (!session.state.recordRefusal(setpointIndex)) {
+        return;
+      }
+    } else {
       return;
     }
     if (result != ConfirmationResult.STALE && !session.link.isRefusingSetpoints()) {

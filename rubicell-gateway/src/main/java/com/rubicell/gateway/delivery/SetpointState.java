@@ -160,14 +160,6 @@ final class SetpointState {
     return attemptCount > 0 && region.attempts.getSentMillis(firstAttempt) > timeMillis;
   }
 
-  boolean hasAttemptBefore(long timeMillis) {
-    int attempt = firstAttempt;
-    while (attempt != Attempts.NONE && region.attempts.getSentMillis(attempt) >= timeMillis) {
-      attempt = region.attempts.getNext(attempt);
-    }
-    return attempt != Attempts.NONE;
-  }
-
   /** Returns the attempt that a confirmation answers, or {@link Attempts#NONE}. */
   int findAttempt(long setpointIndex, long applyByUptimeMillis) {
     return region.attempts.findAttempt(firstAttempt, setpointIndex, applyByUptimeMillis);
@@ -235,7 +227,7 @@ final class SetpointState {
             applyByUptimeMillis,
             nowMillis,
             deadlineMillis,
-            ++window.inFlightCount);
+            window.addSetpoint());
     attemptCount++;
     isRefused = false;
     batch.recordSent(deadlineMillis, region.table.getLinkClass(row));
@@ -322,8 +314,13 @@ final class SetpointState {
     }
   }
 
-  /** Stops waiting for answers to the setpoints sent before {@code timeMillis}. */
-  void recordAnswerTimeout(long timeMillis) {
+  /**
+   * Stops waiting for answers to the setpoints sent before {@code timeMillis}.
+   *
+   * @return whether there were any
+   */
+  boolean recordAnswerTimeout(long timeMillis) {
+    int previousCount = attemptCount;
     for (int attempt = firstAttempt; attempt != Attempts.NONE; ) {
       int next = region.attempts.getNext(attempt);
       if (region.attempts.getSentMillis(attempt) < timeMillis) {
@@ -335,6 +332,7 @@ final class SetpointState {
       }
       attempt = next;
     }
+    return attemptCount < previousCount;
   }
 
   /** Records that no outstanding answer or evidence will arrive. */
@@ -392,7 +390,7 @@ final class SetpointState {
   private void removeAttempt(int attempt) {
     firstAttempt = region.attempts.removeAttempt(firstAttempt, attempt);
     attemptCount--;
-    window.inFlightCount--;
+    window.removeSetpoint();
   }
 
   private void forEachAttemptIndex(LongConsumer action) {

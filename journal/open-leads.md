@@ -30,7 +30,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 ## Settlement and restore
 
 - A payload file above 2 GiB has not been through a cluster's export or archive.
-- A spool that format version 4 wrote has no epoch, and ranks last. A second restore could then prefer an old machine's settler that was already upgraded.
 - `restore` and `journal history` have no timeout for a hung directory mount.
 - No test covers the calls of `confirmSeal` in `Settler` or the resubscription in `ReplaySession`; their parts have tests.
 

@@ -111,13 +111,13 @@ class CarriedState:
             if span.overlaps(start_ms, end_ms)
         ]
 
-    def apply_cut(self, entry_index: int, cut: SpanCut) -> None:
+    def apply_cut(self, entry_index: int, cut: SpanCut, bills_displaced: bool = True) -> None:
         self.last_cut_ms = cut.time_ms
         changes: defaultdict[int, SpanChanges] = defaultdict(SpanChanges)
         ended, displaced = self.open_spans.apply_cut(cut)
         for span in ended:
             changes[self._compute_last_period(span.end_ms)].ended.append(span)
-        for span in self._list_billed_parts(displaced):
+        for span in self._list_billed_parts(displaced if bills_displaced else []):
             changes[self._compute_last_period(span.end_ms)].displaced.append(span)
         if self.last_instruction_period >= self._compute_period(cut.time_ms):
             changes[self.last_instruction_period].cuts.append(cut)
@@ -129,7 +129,8 @@ class CarriedState:
             keeps_bookings = header.entry_type != EntryType.INSTRUCTION and not entry.is_cease
             end_ms = instruction.end_ms if keeps_bookings else INFINITE_MS
             region_indexes = [region.region_index for region in instruction.regions]
-            self.apply_cut(entry_index, Replacement(header.time_ms, instruction.start_ms, end_ms, region_indexes))
+            cut = Replacement(header.time_ms, instruction.start_ms, end_ms, region_indexes)
+            self.apply_cut(entry_index, cut, header.entry_type == EntryType.INSTRUCTION or not entry.is_restore_cease)
             for span in create_spans(entry_index, instruction, entry.is_cease or entry.is_placeholder):
                 self.open_spans.add_span(span)
             return

@@ -62,6 +62,7 @@ REGISTRY_TYPES = {
     EntryType.SHARD_REBALANCE,
 }
 """A rating change is a registry entry too, once a version 2 ruleset is journaled."""
+RESTORE_CALLER = "administrator:restore"
 RESTORE_ID_PREFIX = "rubicell-restore-epoch-"
 SPAN_INSTRUCTION_TYPES = {EntryType.SPAN_INSTRUCTION, EntryType.INSTRUCTION_WITH_TERMS}
 CANCELLATION_TYPES = {EntryType.CANCELLATION, EntryType.CANCELLATION_WITH_SEQUENCE}
@@ -260,6 +261,11 @@ class InstructionEntry:
     skipped_region_indexes: list[int]
     is_cease: bool
     is_placeholder: bool
+
+    @property
+    def is_restore_cease(self) -> bool:
+        has_restore_id = self.instruction.instruction_id.startswith(RESTORE_ID_PREFIX)
+        return self.is_cease and not self.is_placeholder and self.caller == RESTORE_CALLER and has_restore_id
 
 
 @dataclass(frozen=True)

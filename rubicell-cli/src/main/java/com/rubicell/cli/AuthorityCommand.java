@@ -110,6 +110,9 @@ public final class AuthorityCommand {
                           "; ", obstacles.stream().limit(MAX_LISTED_OBSTACLE_COUNT).toList())));
         }
       }
+      if (step == RotationStep.RETIRE) {
+        rotation.revokeOutgoingAuthorities();
+      }
       rotation.applyStep(
           step, /* isRenewalOnly= */ false, new CertificateInventory(directory).fetchRevocations());
     }

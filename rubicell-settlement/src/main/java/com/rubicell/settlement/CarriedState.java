@@ -245,6 +245,7 @@ public final class CarriedState {
               entry.instruction(),
               entry.getCutEndMillis(),
               entry.isUnpaid(),
+ !entry.isCeaseOfRestore(),
               lastLevelsPeriod);
     } else if (payload instanceof Instruction instruction) {
       // A leader writes this type until it has applied the ruleset, which may already be in force.
@@ -256,6 +257,7 @@ public final class CarriedState {
                   Span.INFINITE_MILLIS,
                   new ProfilePoints(instruction.pointOffsetsMillis(), instruction.totalWatts())
                       .isCease(),
+ /* billsDisplacedSpans= */ true,
                   lastLevelsPeriod)
               : List.of(summarizeInstruction(header.index(), instruction));
     } else if (payload instanceof Cancellation cancellation) {
@@ -263,7 +265,7 @@ public final class CarriedState {
           spans.applyCut(
               header.index(),
               new SpanCut.Removal(header.timeMillis(), cancellation.targetId()),
-              lastLevelsPeriod);
+              /* billsDisplacedSpans= */ true, lastLevelsPeriod);
     } else if (payload instanceof RulesetEntry ruleset) {
       spans.addRuleset(ruleset);
     } else if (payload instanceof RulesetWithdrawal withdrawal) {

@@ -93,6 +93,7 @@ final class SpanTracker {
       Instruction instruction,
       long cutEndMillis,
       boolean isCease,
+      boolean billsDisplacedSpans,
       long lastLevelsPeriod) {
     int[] regionIndexes = new int[instruction.regions().size()];
     for (int i = 0; i < regionIndexes.length; i++) {
@@ -103,6 +104,7 @@ final class SpanTracker {
             header.index(),
             new SpanCut.Replacement(
                 header.timeMillis(), instruction.startMillis(), cutEndMillis, regionIndexes),
+ billsDisplacedSpans,
             lastLevelsPeriod);
     var span = new Span(instruction.startMillis(), instruction.getEndMillis());
     for (RegionSplit split : instruction.regions()) {
@@ -124,16 +126,17 @@ final class SpanTracker {
   /**
    * Cuts the open spans, and returns the resulting inputs.
    *
+   * @param billsDisplacedSpans false drops what is cut off, whatever its ruleset
    * @param lastLevelsPeriod the greatest last period of an instruction from before the span rule. A
    *     replica has only the digest of those, so the cut itself is carried for as long as they are.
    */
-  List<CarriedInput> applyCut(long entryIndex, SpanCut cut, long lastLevelsPeriod) {
+  List<CarriedInput> applyCut(long entryIndex, SpanCut cut, boolean billsDisplacedSpans, long lastLevelsPeriod) {
     lastCutMillis = cut.timeMillis();
     var inputs = new ArrayList<CarriedInput>(1);
     openSpans.applyCut(
         cut,
         displaced -> {
-          for (CarriedSpan part : listBilledParts(displaced)) {
+          for (CarriedSpan part : billsDisplacedSpans ? listBilledParts(displaced) : List.<CarriedSpan>of()) {
             findOrAddChanges(inputs, entryIndex, computeLastPeriod(part))
                 .displacedSpans()
                 .add(part);

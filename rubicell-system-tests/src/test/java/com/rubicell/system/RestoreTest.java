@@ -226,10 +226,9 @@ class RestoreTest {
       assertTrue(
           statement.findValuesAsText("instructed_j").stream().allMatch("0"::equals),
           statement.toString());
-      // Under gb-balancing, a cease unwinds each accepted offer with an equal bid.
       for (JsonNode result : statement.findParents("offer_j")) {
-        assertEquals(
-            result.get("offer_j").asLong(), -result.get("bid_j").asLong(), statement.toString());
+        assertEquals(0, result.get("offer_j").asLong(), statement.toString());
+        assertEquals(0, result.get("bid_j").asLong(), statement.toString());
       }
     }
   }

@@ -1,5 +1,11 @@
 package com.rubicell.verifier;
 
+import com.rubicell.protocol.Digest;
+import java.util.Optional;
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.SpanInstruction;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -67,6 +73,38 @@ class BookingAuditTest {
         writeBundle(),
         "--receipts",
         createReceiptsFile());
+  }
+
+  /** Restores up to format version 6 wrote type 24, which keeps its result. */
+  @ParameterizedTest
+  @CsvSource({
+    "administrator:restore, true, 0, OK",
+    "administrator:restore, false, 1, booking (entry 6) is billed 250 pence",
+    "operator:example, true, 1, booking (entry 6) is billed 250 pence"
+  })
+  void doesNotBillABookingThatARestoreEnded(
+      String caller, boolean isSpanInstruction, int expectedStatus, String expectedText)
+      throws IOException {
+    startJournals(GB_BALANCING);
+    appendBooking();
+    long timeMillis = journals.getPeriodStartMillis(BOOKED_PERIOD - 1);
+    var cease =
+        new Instruction(
+            Instruction.RESTORE_ID_PREFIX + "2",
+            caller,
+            Digest.ZERO,
+            timeMillis,
+            0,
+            true,
+            Optional.empty(),
+            timeMillis,
+            new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
+            new long[2],
+            List.of(
+                new RegionSplit(0, new long[2], new byte[2], List.of(IntColumn.encode(new int[1])))));
+    journals.appendEntry(isSpanInstruction ? SpanInstruction.of(cease) : cease);
+
+    assertResult(expectedStatus, expectedText, writeBundle(), "--receipts", createReceiptsFile());
   }
 
   @Test

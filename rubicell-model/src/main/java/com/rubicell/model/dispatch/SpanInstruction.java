@@ -91,6 +91,14 @@ public record SpanInstruction(
     return isCease(instruction, requestedOffsetsMillis);
   }
 
+  /** Returns whether a restore wrote this cease. No operator cancelled what it ends. */
+  public boolean isCeaseOfRestore() {
+    return isCease()
+        && !isPlaceholder
+        && instruction.caller().equals(Instruction.RESTORE_CALLER)
+        && instruction.instructionId().startsWith(Instruction.RESTORE_ID_PREFIX);
+  }
+
   /** Returns whether settlement counts it as a cease, which needs and fixes no price. */
   public boolean isUnpaid() {
     return isPlaceholder || isCease();

@@ -1,5 +1,6 @@
 package com.rubicell.node.cluster;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.rubicell.api.RenewalServer;
 import com.rubicell.client.operator.ApiClient;
@@ -98,6 +99,30 @@ public record AuthorityRotation(ClusterDirectory cluster) {
           cluster.getRenewalDirectory().resolve(RenewalServer.RENEWABLE_FILE),
           Pem.formatCertificates(authorities));
       ClusterInitializer.enableRenewal(cluster);
+    }
+  }
+
+  /** Returns the cluster's authorities and then its renewal authorities, each oldest first. */
+  public List<List<X509Certificate>> listAuthorities() throws IOException {
+    var authorities = new ArrayList<List<X509Certificate>>();
+    for (Path directory : listAuthorityDirectories().reversed()) {
+      authorities.add(readCertificates(directory));
+    }
+    return authorities;
+  }
+
+  /** Journals the outgoing authorities as revoked, so that a restore recognizes an older backup. */
+  public void revokeOutgoingAuthorities() throws IOException {
+    try (ApiClient client = cluster.createApiClient(AccessRole.ADMINISTRATOR)) {
+      for (List<X509Certificate> authorities : listAuthorities()) {
+        for (X509Certificate outgoing : authorities.subList(0, authorities.size() - 1)) {
+          client.postJson(
+              "/v1/revocations",
+              JsonNodeFactory.instance
+                  .objectNode()
+                  .put("serial_number", outgoing.getSerialNumber().toString(16)));
+        }
+      }
     }
   }
 

@@ -120,6 +120,24 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
     return topology.getNodes().stream().collect(Collectors.toMap(node -> node, topology::getHost));
   }
 
+  /**
+   * Returns the data directory of each listed node, and of each other node that {@code hosts} holds,
+   * as one that was added after this copy of the configuration was made.
+   */
+  public Map<NodeId, Path> listDataDirectories() throws IOException {
+    var directoryByNode = new LinkedHashMap<NodeId, Path>();
+    getTopology().getNodes().forEach(node -> directoryByNode.put(node, getDataDirectory(node)));
+    for (Path hostDirectory : listHostFiles("hosts", "")) {
+      for (String name : Objects.requireNonNullElse(hostDirectory.toFile().list(), new String[0])) {
+        Path directory = hostDirectory.resolve(name).resolve(NodeContext.DATA_DIRECTORY);
+        if (name.matches("(dispatch|settler|metering-[0-9]+)-[0-9]") && Files.isDirectory(directory)) {
+          directoryByNode.putIfAbsent(NodeId.parse(name), directory);
+        }
+      }
+    }
+    return directoryByNode;
+  }
+
   /** Returns each existing path {@code parentName/ANY/fileName}, newest first. */
   List<Path> listHostFiles(String parentName, String fileName) throws IOException {
     if (Files.notExists(root.resolve(parentName))) {

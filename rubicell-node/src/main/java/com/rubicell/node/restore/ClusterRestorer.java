@@ -212,7 +212,7 @@ public final class ClusterRestorer {
             : dispatch.getLastTimeMillis();
     // The first leader journals the new epoch, because its time must follow every lost instruction.
     var lastEntries = new ArrayList<DispatchEntry>();
-    FleetCease.createCease(state, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
+    FleetCease.createCease(dependencies, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
         .ifPresent(lastEntries::add);
     restrictions.listEntriesAfter(state.getPendingRestrictionParts()).stream()
         .map(dependencies::removeUnenrolledBatteries)
@@ -223,6 +223,13 @@ public final class ClusterRestorer {
     }
     rebalancedShard.ifPresent(shard -> repeatRebalance(state, shard, rebuilder, idleMillis));
     sources.requireCurrentTrustFile(state.getRegistry(), signedSealNumber);
+    List<String> retiredAuthorities = sources.listRetiredAuthorities(state.getRegistry());
+    if (!acceptsGaps && !retiredAuthorities.isEmpty()) {
+      throw new IOException(
+          "the cluster directory trusts the retired authorities "
+              + retiredAuthorities
+              + ". Use one from after 'authority retire'. If none exists, pass --accept-gaps, and replace the authority again at once");
+    }
     rebuilder.finishReplicas(idleMillis);
 
     var reports =
@@ -257,7 +264,8 @@ public final class ClusterRestorer {
         restrictions.missingPaths(),
         missingSeals,
         gapEditor.getDiscardedEntries(),
-        ignoredDisks);
+        ignoredDisks,
+        retiredAuthorities);
   }
 
   private void scanTails() throws IOException {
@@ -293,6 +301,7 @@ public final class ClusterRestorer {
     recordUsedEpoch(history.findLastSpoolEpoch(journalId), "a settler's spool");
     journals.add(new RecoveredJournal(journalId, history, snapshots, replicas));
     journals.getLast().scanTail(consumer);
+    journals.getLast().requireLatestHistory(previousEpoch);
   }
 
   private void recordUsedEpoch(int usedEpoch, String source) {

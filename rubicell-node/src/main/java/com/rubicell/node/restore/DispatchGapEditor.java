@@ -53,6 +53,9 @@ final class DispatchGapEditor {
   private boolean isImportIncomplete;
   private boolean needsCease = true;
 
+  /** Lost parts stay pending, but precede every later gap. */
+  private boolean hasRecordedParts;
+
   DispatchGapEditor(RecoveredJournal journal, EntryDependencies dependencies) {
     this.journal = journal;
     this.dependencies = dependencies;
@@ -96,6 +99,10 @@ final class DispatchGapEditor {
           isImportIncomplete = false;
           yield entry;
         }
+        case RestrictionParts _ -> {
+          hasRecordedParts = false;
+          yield entry;
+        }
         case SealDelay _ -> JournalRebuilder.annulEntry(entry);
         case MeterCorrection correction
             when meterCorrections.deferCorrection(
@@ -128,15 +135,15 @@ final class DispatchGapEditor {
   /** The parts of a large change of restrictions follow its {@link RestrictionParts} in order. */
   private void recordPendingParts(Entry lostEntry) {
     RestrictionParts parts = dependencies.state().getPendingRestrictionParts();
-    long index = lostEntry.header().index();
-    if (!journal.isLostEntry(index + 1) && !journal.hasRestrictionsAfter(index, parts.payloads())) {
+    if (!hasRecordedParts && !journal.hasRestrictionsAfter(lostEntry.header().index(), parts.payloads())) {
+      hasRecordedParts = true;
       partsInGaps.add(
           JournalRebuilder.replacePayload(
               lostEntry, parts.getType(), parts.getHeaderPeriod(), parts.encode()));
     }
   }
 
-  /** Returns, in place of the last entry of each gap that held a part, the parts pending there. */
+  /** Returns, in place of the first lost entry of each large change, the parts pending there. */
   List<Entry> getPartsInGaps() {
     return partsInGaps;
   }
@@ -220,7 +227,7 @@ final class DispatchGapEditor {
     Optional<DispatchEntry> cease =
         mayEndInstructions && needsCease
             ? FleetCease.createCease(
-                dependencies.state(), formatInstructionId(header), header.timeMillis())
+                dependencies, formatInstructionId(header), header.timeMillis())
             : Optional.empty();
     if (cease.isPresent()) {
       needsCease = false;

@@ -1,5 +1,6 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -16,13 +17,13 @@ import java.util.stream.IntStream;
 final class FleetCease {
   private FleetCease() {}
 
-  /** Returns a cease that ends every instruction and booking, unless the fleet has no region. */
+  /** Returns a cease that ends every instruction and booking, unless the fleet has no region. See {@link SpanInstruction#isCeaseOfRestore}. */
   static Optional<DispatchEntry> createCease(
-      DispatchReplica state, String instructionId, long timeMillis) {
+      EntryDependencies dependencies, String instructionId, long timeMillis) {
     ProfilePoints points = createCeasePoints();
     return createIdleInstruction(
-            state, instructionId, timeMillis, timeMillis, Optional.empty(), points, _ -> true)
-        .map(DispatchEntry.class::cast);
+            dependencies.state(), instructionId, timeMillis, timeMillis, Optional.empty(), points, _ -> true)
+        .map(cease -> dependencies.hasSpanRule(timeMillis) ? SpanInstruction.of(cease) : cease);
   }
 
   /**

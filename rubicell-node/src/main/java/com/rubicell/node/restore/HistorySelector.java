@@ -62,7 +62,7 @@ final class HistorySelector {
             ArchivedHistory.findLastSpoolEpoch(
                 List.of(new DirectoryArchive(cluster.getDataDirectory(node))),
                 JournalIds.DISPATCH));
-      } else if (node.role() == NodeRole.DISPATCH || node.role() == NodeRole.METERING) {
+      } else if (SurvivingReplica.isReplica(node)) {
         SurvivingReplica.openReplica(cluster, node, cluster.getDataDirectory(node), _ -> {})
             .filter(SurvivingReplica::hasRun)
             .ifPresent(replica -> epochs.add(replica.epoch()));

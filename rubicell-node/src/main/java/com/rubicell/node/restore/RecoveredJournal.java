@@ -399,12 +399,31 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
     }
   }
 
+  /** Unless a disk is of {@code lastEpoch}, a spool without an epoch may be the latest. */
+  void requireLatestHistory(int lastEpoch) throws IOException {
+    if (Math.max(getReplicaEpoch(), history.findLastSpoolEpoch(journalId)) >= lastEpoch) {
+      return;
+    }
+    Optional<String> store = history.findConflictingSpoolWithoutEpoch(journalId, hashByIndex);
+    if (store.isPresent()) {
+      throw new IOException(
+          "the spool in "
+              + store.get()
+              + " names no epoch, and conflicts with the other copies of journal "
+              + journalId
+              + "; move aside the data of the machines that were not in service last");
+    }
+  }
+
+  private int getReplicaEpoch() {
+    return replicas.stream().mapToInt(SurvivingReplica::epoch).max().orElse(0);
+  }
+
   /** Signed entries take precedence, then committed ones, then the most up-to-date log. */
   private JournalMerger openMerger() {
     var sources = new ArrayList<>(history.openSignedSources(journalId));
     replicas.forEach(replica -> sources.add(replica.openCommittedEntries()));
-    int replicaEpoch = replicas.stream().mapToInt(SurvivingReplica::epoch).max().orElse(0);
-    sources.addAll(history.openUnsignedSources(journalId, replicaEpoch));
+    sources.addAll(history.openUnsignedSources(journalId, getReplicaEpoch()));
     replicas.forEach(replica -> sources.add(replica.openUncertainEntries()));
     return new JournalMerger(sources, hashByIndex);
   }

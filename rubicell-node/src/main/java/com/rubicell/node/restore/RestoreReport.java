@@ -23,6 +23,7 @@ import java.util.List;
  * @param discardedEntries the dispatch entries that depend on a lost one
  * @param ignoredDisks the reason for each replica, and each history of the archive, that was not
  *     used
+ * @param retiredAuthorities those that the restored nodes trust again
  */
 public record RestoreReport(
     int epoch,
@@ -39,7 +40,7 @@ public record RestoreReport(
     List<String> missingRestrictions,
     List<Long> missingSeals,
     List<DiscardedEntry> discardedEntries,
-    List<String> ignoredDisks) {
+    List<String> ignoredDisks, List<String> retiredAuthorities) {
 
   /** An intact dispatch entry that refers to something in a gap. */
   public record DiscardedEntry(long index, String type) {}

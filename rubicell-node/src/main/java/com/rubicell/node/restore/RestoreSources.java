@@ -1,5 +1,8 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.node.cluster.AuthorityRotation;
+import com.rubicell.security.AuthorityNames;
+import java.util.Map;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.dispatch.fleet.Registry;
@@ -55,11 +58,16 @@ final class RestoreSources {
     List<ListableSource> wholeArchives =
         addDirectories(
             List.of(archive),
-            settler -> configuration.resolveDirectory(cluster.getHostDirectory(settler)));
+            cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
+                .map(settler -> configuration.resolveDirectory(cluster.getHostDirectory(settler))));
     epochs = ArchivedEpochs.readEpochs(cluster.configuration(), wholeArchives, trustFile);
     layout = HistorySelector.selectHistory(cluster, epochs, continuedEpoch).layout();
     archives = wholeArchives.stream().map(layout::createView).toList();
-    stores = addDirectories(archives, cluster::getDataDirectory);
+    stores = addDirectories(
+            archives,
+            cluster.listDataDirectories().entrySet().stream()
+                .filter(data -> data.getKey().role() == NodeRole.SETTLER)
+                .map(Map.Entry::getValue));
     long sealNumber = 0;
     for (ListableSource source : archives) {
       sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(source));
@@ -155,6 +163,18 @@ final class RestoreSources {
               + ". Add the others, and run 'rubicell cluster update'");
     }
     requireNoTrustInRetiredKeys(revocations);
+  }
+
+  /** Returns the names of the cluster directory's authorities that have been retired since. */
+  List<String> listRetiredAuthorities(Registry registry) throws IOException {
+    return new AuthorityRotation(cluster)
+        .listAuthorities().stream()
+            .flatMap(List::stream)
+            .filter(
+                authority ->
+                    registry.getRevocationKeys().contains(authority.getSerialNumber().toString(16)))
+            .map(AuthorityNames::getName)
+            .toList();
   }
 
   /** Includes those that were added after this copy of the cluster directory was made. */
@@ -257,14 +277,13 @@ final class RestoreSources {
   }
 
   /**
-   * Returns {@code sources}, followed by each settler's directory that exists. All resume a failed
+   * Returns {@code sources}, followed by each of {@code paths} that exists. All resume a failed
    * read.
    */
   private List<ListableSource> addDirectories(
-      List<ListableSource> sources, Function<NodeId, Path> directoryOfSettler) {
+      List<ListableSource> sources, Stream<Path> paths) {
     Stream<ListableSource> directories =
-        cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
-            .map(directoryOfSettler)
+        paths
             .filter(directory -> !Files.notExists(directory))
             .map(DirectoryArchive::new);
     return Stream.concat(sources.stream(), directories)

@@ -1,5 +1,8 @@
 package com.rubicell.node.restore;
 
+import java.util.Map;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.StoredLog;
 import com.rubicell.journal.disk.Disk;
@@ -37,11 +40,18 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
       ClusterDirectory cluster, int journalId, Consumer<String> ignoredDisks) throws IOException {
     ClusterSettings settings = cluster.configuration().getSettings();
     var replicas = new ArrayList<SurvivingReplica>();
-    for (NodeId node : cluster.getTopology().getReplicas(journalId)) {
+    for (Map.Entry<NodeId, Path> data : cluster.listDataDirectories().entrySet()) {
+      NodeId node = data.getKey();
+      if (!isReplica(node) || JournalIds.forReplica(node) != journalId) {
+        continue;
+      }
       SurvivingReplica replica =
-          openReplica(cluster, node, cluster.getDataDirectory(node), ignoredDisks).orElse(null);
+          openReplica(cluster, node, data.getValue(), ignoredDisks).orElse(null);
       if (replica != null && !replica.isOutputOfInterruptedRestore(cluster)) {
         replicas.add(replica);
+      }
+      if (!cluster.getTopology().contains(node)) {
+        continue;
       }
       for (Path directory : StagingArea.listRenamedDirectories(cluster, node)) {
         // A restore that finished has raised the configured epoch above that of its sources.
@@ -62,6 +72,10 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
       }
     }
     return newest;
+  }
+
+  static boolean isReplica(NodeId node) {
+    return node.role() == NodeRole.DISPATCH || node.role() == NodeRole.METERING;
   }
 
   private static List<SurvivingReplica> selectNewestEpoch(List<SurvivingReplica> replicas) {

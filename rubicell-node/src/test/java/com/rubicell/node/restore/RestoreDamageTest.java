@@ -99,9 +99,4 @@ class RestoreDamageTest extends RestoreFixture {
     return store;
   }
 
-  private static void flipBit(Path file, int offset) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[offset] ^= 2;
-    Files.write(file, bytes);
-  }
 }

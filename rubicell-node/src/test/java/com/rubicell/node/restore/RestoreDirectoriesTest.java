@@ -54,6 +54,17 @@ class RestoreDirectoriesTest extends RestoreFixture {
   }
 
   @Test
+  void readsTheDiskOfAReplicaThatTheConfigurationLacks() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    enrolBattery(1, List.of());
+    seedDirectory(cluster.root().resolve("hosts/added/dispatch-5/data"), "dispatch-5", dispatchLog);
+
+    openRestorer().restoreCluster();
+
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  @Test
   void refusesToIgnoreADiskThatWasFoundAfterARestore() throws IOException {
     writeReplica("dispatch-0", dispatchLog, 2);
     openRestorer().restoreCluster();

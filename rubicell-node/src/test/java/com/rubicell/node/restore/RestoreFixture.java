@@ -1,5 +1,10 @@
 package com.rubicell.node.restore;
 
+import java.util.Optional;
+import com.rubicell.dispatch.market.MeterCorrectionLedger;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -62,6 +67,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A stopped cluster without data, and the logs from which a test writes its disks. */
 abstract class RestoreFixture {
   static final int SHARD = JournalIds.forShard(0);
+  private static final int CORRECTED_PERIOD_COUNT = 3;
 
   final List<Entry> dispatchLog = new ArrayList<>();
   final List<Entry> shardLog = new ArrayList<>();
@@ -159,6 +165,56 @@ abstract class RestoreFixture {
             log.isEmpty() ? Digest.ZERO : createCut(log).hash()));
   }
 
+  List<MeterCorrection> appendCorrection(String correctionId) {
+    long startSecond = settings.settlementStartSecond();
+    long endSecond = startSecond + (long) CORRECTED_PERIOD_COUNT * settings.periodSeconds();
+    var proposal =
+        new MeterCorrectionProposal(
+            "test",
+            correctionId,
+            "",
+            List.of(new MeterCorrectionProposal.Row("battery-0", startSecond, endSecond, 2, 1)));
+    appendEntry(dispatchLog, 1, proposal);
+    appendEntry(
+        dispatchLog,
+        1,
+        new MeterCorrectionDecision(
+            "operator:test", correctionId, Optional.of(proposal.computeDigest())));
+    List<MeterCorrection> entries =
+        LongStream.range(0, CORRECTED_PERIOD_COUNT)
+            .map(offset -> startSecond / settings.periodSeconds() + offset)
+            .mapToObj(period -> new MeterCorrection("operator:test", period, proposal))
+            .toList();
+    entries.forEach(entry -> appendEntry(dispatchLog, 1, entry));
+    return entries;
+  }
+
+  /** Returns the corrections in {@code log}, followed by those that a leader finds due. */
+  List<MeterCorrection> listCorrectionsAfterFirstLeader(List<Entry> log) {
+    var ledger = new MeterCorrectionLedger(settings.periodSeconds(), List.of());
+    var corrections = new ArrayList<MeterCorrection>();
+    for (DispatchEntry entry :
+        log.stream()
+            .flatMap(entry -> DispatchEntry.decode(entry).stream())
+            .toList()) {
+      ledger.applyEntry(entry);
+      if (entry instanceof MeterCorrection correction) {
+        corrections.add(correction);
+      }
+    }
+    while (ledger.findDueEntry().isPresent()) {
+      corrections.add(ledger.findDueEntry().orElseThrow());
+      ledger.applyEntry(corrections.getLast());
+    }
+    return corrections;
+  }
+
+  static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 2;
+    Files.write(file, bytes);
+  }
+
   static Cut createCut(List<Entry> log) {
     EntryHeader header = log.getLast().header();
     return new Cut(header.journalId(), header.index(), header.computeHash());
@@ -201,7 +257,7 @@ abstract class RestoreFixture {
     StoredLog log =
         StoredLog.openLog(Replicas.openDisk(cluster.getDataDirectory(NodeId.parse(node))))
             .orElseThrow();
-    return LongStream.rangeClosed(1, log.getCommitBoundary().index())
+    return LongStream.rangeClosed(log.getMetadata().anchor().firstIndex(), log.getCommitBoundary().index())
         .mapToObj(index -> log.readEntry(index).orElseThrow())
         .toList();
   }

@@ -17,8 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gap among the entries of two approved meter corrections of three periods each. */
 class RestoreMeterCorrectionsTest extends RestoreFixture {
-  private static final int PERIOD_COUNT = 3;
-
   /** Entry 3 is the first proposal, 4 its approval, and 5 to 7 are its periods. */
   @ParameterizedTest(name = "entries {0} to {1} are lost")
   @CsvSource({"3, 3", "4, 4", "5, 5", "6, 6", "7, 7", "3, 5", "3, 6", "4, 6", "7, 9", "6, 10"})
@@ -33,50 +31,7 @@ class RestoreMeterCorrectionsTest extends RestoreFixture {
 
     createRestorer(true).restoreCluster();
 
-    assertEquals(expected, listCorrectionsAfterFirstLeader());
+    assertEquals(expected, listCorrectionsAfterFirstLeader(readLog("dispatch-4")));
   }
 
-  private List<MeterCorrection> appendCorrection(String correctionId) {
-    long startSecond = settings.settlementStartSecond();
-    long endSecond = startSecond + (long) PERIOD_COUNT * settings.periodSeconds();
-    var proposal =
-        new MeterCorrectionProposal(
-            "test",
-            correctionId,
-            "",
-            List.of(new MeterCorrectionProposal.Row("battery-0", startSecond, endSecond, 2, 1)));
-    appendEntry(dispatchLog, 1, proposal);
-    appendEntry(
-        dispatchLog,
-        1,
-        new MeterCorrectionDecision(
-            "operator:test", correctionId, Optional.of(proposal.computeDigest())));
-    List<MeterCorrection> entries =
-        LongStream.range(0, PERIOD_COUNT)
-            .map(offset -> startSecond / settings.periodSeconds() + offset)
-            .mapToObj(period -> new MeterCorrection("operator:test", period, proposal))
-            .toList();
-    entries.forEach(entry -> appendEntry(dispatchLog, 1, entry));
-    return entries;
-  }
-
-  /** Returns the restored entries, followed by those that a leader finds due. */
-  private List<MeterCorrection> listCorrectionsAfterFirstLeader() {
-    var ledger = new MeterCorrectionLedger(settings.periodSeconds(), List.of());
-    var corrections = new ArrayList<MeterCorrection>();
-    for (DispatchEntry entry :
-        readLog("dispatch-4").stream()
-            .flatMap(entry -> DispatchEntry.decode(entry).stream())
-            .toList()) {
-      ledger.applyEntry(entry);
-      if (entry instanceof MeterCorrection correction) {
-        corrections.add(correction);
-      }
-    }
-    while (ledger.findDueEntry().isPresent()) {
-      corrections.add(ledger.findDueEntry().orElseThrow());
-      ledger.applyEntry(corrections.getLast());
-    }
-    return corrections;
-  }
 }

@@ -1,5 +1,7 @@
 package com.rubicell.node.restore;
 
+import java.security.cert.X509Certificate;
+import com.rubicell.node.cluster.AuthorityRotation;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -257,6 +259,18 @@ class RestoreRestrictionsTest extends RestoreFixture {
     assertRefused("requires the signatures of 4 settlers");
     cluster.writeTrustFile(trustFile.raiseThreshold(6, 3));
     assertEquals(1, restoreEntries(KeyAnnouncement.class, false).size());
+  }
+
+  @Test
+  void refusesADirectoryThatTrustsARetiredAuthority() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    X509Certificate authority = new AuthorityRotation(cluster).listAuthorities().getFirst().getFirst();
+    appendEntry(dispatchLog, 1, new Revocation("test", authority.getSerialNumber().toString(16)));
+    archiveRestrictions();
+
+    assertRefused("trusts the retired authorities");
+    assertEquals(
+        List.of(settings.clusterId()), createRestorer(true).checkRestore().retiredAuthorities());
   }
 
   @Test

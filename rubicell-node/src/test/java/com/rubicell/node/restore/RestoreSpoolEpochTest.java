@@ -67,6 +67,15 @@ class RestoreSpoolEpochTest extends RestoreFixture {
   }
 
   @Test
+  void refusesIfASpoolWithoutAnEpochMayBeTheLatest() throws IOException {
+    writeSpool("settler-0", 1, oldDispatchLog, oldShardLog);
+    writeSpool("settler-1", 2, dispatchLog, shardLog);
+    Files.delete(getStore("settler-1").resolve(SpoolPaths.getEpochPath(0)));
+
+    assertFailure("names no epoch", () -> openRestorer().checkRestore());
+  }
+
+  @Test
   void keepsTheEpochOfARetainedSpool() throws IOException {
     writeSpool("settler-0", 1, oldDispatchLog, oldShardLog);
     writeSpool("settler-0", 2, oldDispatchLog.subList(0, 1), List.of());

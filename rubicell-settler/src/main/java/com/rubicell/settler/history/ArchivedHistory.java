@@ -124,6 +124,23 @@ public final class ArchivedHistory {
                     .isPresent());
   }
 
+  /** Returns a store whose spool has no epoch, and has another entry than {@code hashByIndex}. */
+  public Optional<String> findConflictingSpoolWithoutEpoch(
+      int journalId, Map<Long, Digest> hashByIndex) {
+    for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
+      StoredRange range = spool.epoch() == SpoolEpoch.UNKNOWN ? spool.openRange() : StoredRange.EMPTY;
+      for (Map.Entry<Long, Digest> hash : hashByIndex.entrySet()) {
+        if (range
+            .findHeader(hash.getKey())
+            .filter(header -> !header.computeHash().equals(hash.getValue()))
+            .isPresent()) {
+          return Optional.of(spool.store().toString());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Opens each store's copies of the entries up to {@link #getSignedEnd}. */
   public List<EntrySource> openSignedSources(int journalId) {
     return Stream.concat(

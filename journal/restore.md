@@ -53,3 +53,17 @@ seconds of `restore --dry-run` from the archive alone, in three alternating runs
 ## Gaps
 
 At first, a gap in the dispatch journal ended that journal. See [the fix](bugs/restore-ends-dispatch-journal-at-gap.md).
+
+## Accounting for every entry
+
+Testers later found six ways in which a restore exited 0 after a loss. Each had inferred an end or a default where it lacked a fact. These were decided by argument.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A lost part of a large change, or a lost period of a meter correction | Put it in the gap, whose index the cease needs. Or let the ledgers skip late entries, which changes how released entries replay. | The restore repeats it, and everything that follows it, in order. |
+| Whether an unreadable entry is a gap or the end | Only a recorded commit index decides. It lags, and spools have none. | Any later entry of a copy that is not of another chain. |
+| The archive's last seal | List every manifest: with 50 corrections a seal, about 900 requests for each year. | A binary search, and then one listing after its result. |
+
+`RestoreRandomDamageTest` damages random entries in random copies. In its first 25 seeds it found a mistake in the first fix: a lost part stayed pending, and was repeated again at each later gap, after newer changes.
+
+Damage to the very last entry of the only copy is still not always found. In a replica's log it looks like a torn write, and in a spool no successor confirms the header.

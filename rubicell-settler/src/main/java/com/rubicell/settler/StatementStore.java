@@ -58,8 +58,9 @@ final class StatementStore implements PublishedContent {
   private final int replayThreadCount;
   private final StoreSettlement settlement;
   private final ReproducedFiles reproducedFiles;
-  private final Set<StatementDigest> missingStatements = ConcurrentHashMap.newKeySet();
+  private final Map<StatementDigest, Long> indexByMissingStatement = new ConcurrentHashMap<>();
   private final SignedStatements signedStatements;
+  private final Set<StatementDigest> statementsSignedBeforeStart;
   private final NavigableMap<Long, Digest> journaledHashBySeal = new ConcurrentSkipListMap<>();
   private volatile boolean isCaughtUp;
   private final AtomicLong lastReceivedIndex = new AtomicLong();
@@ -69,6 +70,7 @@ final class StatementStore implements PublishedContent {
       throws IOException {
     this.directory = directory;
     this.signedStatements = new SignedStatements(directory);
+    this.statementsSignedBeforeStart = Set.copyOf(signedStatements.retainUnfinished(_ -> false));
     this.catalog = catalog;
     this.cache = cache;
     this.replayThreadCount = replayThreadCount;
@@ -112,7 +114,7 @@ final class StatementStore implements PublishedContent {
   void recordEntry(Entry entry) {
     if (entry.header().journalId() == JournalIds.DISPATCH) {
       if (entry.header().type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
-        missingStatements.add(RecordCodec.of(StatementDigest.class).decode(entry.payload()));
+        indexByMissingStatement.put(RecordCodec.of(StatementDigest.class).decode(entry.payload()), entry.header().index());
       } else if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
         journaledHashBySeal.put(
             RecordCodec.of(Seal.class).decode(entry.payload()).number(),
@@ -174,12 +176,19 @@ final class StatementStore implements PublishedContent {
     while (!signed.stream().allMatch(this::isPublished) && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(PUBLICATION_POLL_INTERVAL_NANOS);
     }
-    missingStatements.removeIf(this::isPublished);
+    indexByMissingStatement.keySet().removeIf(this::isPublished);
     return Stream.concat(
             signed.stream().filter(digest -> !isPublished(digest)),
-            selectPeriods(missingStatements, fromPeriod, toPeriod).stream())
+            selectPeriods(indexByMissingStatement.keySet(), fromPeriod, toPeriod).stream())
         .distinct()
         .toList();
+  }
+
+  @Override
+  public boolean isFromBeforeStart(StatementDigest digest) {
+    Long index = indexByMissingStatement.get(digest);
+    return statementsSignedBeforeStart.contains(digest)
+        || (index != null && index <= commitIndexAtStart);
   }
 
   private static List<StatementDigest> selectPeriods(
@@ -215,7 +224,17 @@ final class StatementStore implements PublishedContent {
     boolean mayBePublished =
         mayLackDigests() || !listMissingStatements(0, Long.MAX_VALUE).isEmpty();
     var hashes = new ArrayList<Digest>();
+    // The old tree's subtrees may end in any seal, whose headers only the archive has.
+    MerkleFrontier oldFrontier =
+        catalog
+            .findSealOfDispatchEntry(oldSize + 1)
+            .map(seal -> MerkleFrontier.parse(seal.startFrontier()))
+            .orElse(MerkleFrontier.EMPTY);
     for (ConsistencyProof.TreeNode node : ConsistencyProof.listNodes(oldSize, newSize)) {
+      if (node.end() <= oldFrontier.treeSize()) {
+        hashes.add(oldFrontier.subtreeHashes().get(Long.bitCount(node.start())));
+        continue;
+      }
       Optional<SealManifest> seal = catalog.findSealOfDispatchEntry(node.end());
       if (seal.isEmpty()) {
         return confirmAbsence(mayBePublished);

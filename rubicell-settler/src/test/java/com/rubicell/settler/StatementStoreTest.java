@@ -1,5 +1,13 @@
 package com.rubicell.settler;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Random;
+import java.nio.file.Files;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.attestation.ConsistencyProof;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.verifier.bundle.SealFiles;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -126,6 +134,8 @@ class StatementStoreTest {
     assertEquals(
         List.of(new StatementDigest(5, 0, 1, Digest.ZERO)),
         restartedStore.listMissingStatements(5, 5));
+    assertFalse(store.isFromBeforeStart(new StatementDigest(5, 0, 1, Digest.ZERO)));
+    assertTrue(restartedStore.isFromBeforeStart(new StatementDigest(5, 0, 1, Digest.ZERO)));
   }
 
   @Test
@@ -173,6 +183,40 @@ class StatementStoreTest {
         new StatementClaim("test", 5, 0, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO, Digest.ZERO),
         List.of(),
         new StatementSummary(5, 0, 1, Digest.ZERO.toHex(), "", "", 1, "0", 0, 0, List.of()));
+  }
+
+  /** No seal's headers exist but the last one's. Each seal has three entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9, 12})
+  void provesConsistencyWithoutTheHeadersOfEarlierSeals(int sealCount) throws IOException {
+    MerkleFrontier start = MerkleFrontier.EMPTY;
+    MerkleFrontier end = start;
+    byte[] headers = new byte[3 * EntryHeader.BYTES];
+    for (int number = 1; number <= sealCount; number++) {
+      new Random(number).nextBytes(headers);
+      start = end;
+      end =
+          start.appendLeaves(
+              Stream.of(0, 1, 2)
+                  .map(index -> Digest.compute(headers, index * EntryHeader.BYTES, EntryHeader.BYTES))
+                  .toList());
+      store
+          .getCatalog()
+          .openSeal(
+              new SealManifest(
+                  number, List.of(end.treeSize()), start.format(), end.format(), "", List.of(), List.of(), List.of()));
+    }
+    Path file = store.getDirectory().resolve(SealFiles.getHeadersPath(sealCount, JournalIds.DISPATCH));
+    Files.createDirectories(file.getParent());
+    Files.write(file, headers);
+
+    String proof = store.findConsistencyProof(start.treeSize(), end.treeSize()).orElseThrow();
+
+    assertTrue(
+        ConsistencyProof.parse(proof)
+            .verifyConsistency(
+                new Checkpoint("test", start.treeSize(), start.computeRootHash(), sealCount - 1),
+                new Checkpoint("test", end.treeSize(), end.computeRootHash(), sealCount)));
   }
 
   @Test

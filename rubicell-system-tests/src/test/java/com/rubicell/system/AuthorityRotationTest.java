@@ -1,5 +1,7 @@
 package com.rubicell.system;
 
+import com.rubicell.node.cluster.CertificateInventory;
+import com.rubicell.node.cluster.AuthorityRotation;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -129,6 +131,13 @@ class AuthorityRotationTest {
     Files.writeString(viewerFile, oldViewerCertificate);
     runCommand("authority", "move-clients", "--not-leaked");
 
+    String outgoingSerialNumber =
+        new AuthorityRotation(cluster.getDirectory())
+            .listAuthorities()
+            .getLast()
+            .getFirst()
+            .getSerialNumber()
+            .toString(16);
     Path oldDevice = root.resolve("old-device");
     runScript(device, "cp -r . " + oldDevice).requireSuccess();
     Process oldConnection = createScript(oldDevice, SUBSCRIBE).start();
@@ -150,6 +159,11 @@ class AuthorityRotationTest {
       oldConnection.destroy();
     }
     waitForStatus("No rotation is in progress");
+    assertTrue(
+        new CertificateInventory(cluster.getDirectory())
+            .fetchRevocations()
+            .listKeys()
+            .contains(outgoingSerialNumber));
     assertTrue(runScript(device, SUBSCRIBE + " -E").requireSuccess().contains("CONNACK (0)"));
     Files.writeString(oldDevice.resolve("ca.pem"), Files.readString(device.resolve("ca.pem")));
     assertNotEquals(0, runScript(oldDevice, SUBSCRIBE + " -E").exitStatus());

@@ -90,6 +90,11 @@ public final class BundleServer implements PublishedContent {
   }
 
   @Override
+  public boolean isFromBeforeStart(StatementDigest digest) {
+    return false;
+  }
+
+  @Override
   public boolean mayLackDigests() {
     return false;
   }

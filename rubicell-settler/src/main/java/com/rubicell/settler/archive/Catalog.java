@@ -160,6 +160,11 @@ public final class Catalog {
     return List.copyOf(unreadableManifests);
   }
 
+  /** Records a revision that a seal yielded, although its manifest is unreadable. Its listing fails. */
+  synchronized void registerUnreadableRevision(ManifestId revision) {
+    indexRevision(revision.sealNumber(), revision.period());
+  }
+
   /** Returns the readable manifests of a complete seal and of its complete corrections. */
   public List<Manifest> listManifests(long sealNumber) {
     var ids = new ArrayList<>(List.of(ManifestId.forSeal(sealNumber)));
@@ -275,6 +280,7 @@ public final class Catalog {
 
   public synchronized StatementPage listStatements(long fromPeriod, long toPeriod)
       throws IOException {
+    requireKnownPeriods(fromPeriod, toPeriod);
     var statements = new ArrayList<StatementSummary>();
     List<StatementPage.PendingCorrection> pending =
         Stream.concat(streamUnpublishedStatements(), pendingCorrections.stream())
@@ -293,6 +299,26 @@ public final class Catalog {
       statements.addAll(listRevisions(period));
     }
     return new StatementPage(statements, false, pending);
+  }
+
+  /** Periods close in order, so an absent one between two others is of an unreadable manifest. */
+  private void requireKnownPeriods(long fromPeriod, long toPeriod) throws IOException {
+    if (unreadableManifests.isEmpty() || sealNumbersByPeriod.isEmpty()) {
+      return;
+    }
+    long firstPeriod = Math.max(fromPeriod, sealNumbersByPeriod.firstKey());
+    long lastPeriod = Math.min(toPeriod, sealNumbersByPeriod.lastKey());
+    if (firstPeriod <= lastPeriod
+        && sealNumbersByPeriod.subMap(firstPeriod, true, lastPeriod, true).size()
+            <= lastPeriod - firstPeriod) {
+      throw new IOException(
+          "a period from "
+              + firstPeriod
+              + " to "
+              + lastPeriod
+              + " is in an unreadable manifest, such as "
+              + unreadableManifests.first().formatPath());
+    }
   }
 
   /** Returns the missing revisions 0 of each open seal that has published any revision. */
@@ -346,6 +372,7 @@ public final class Catalog {
       registerCorrections(seal);
       for (long skipped = lastCompleteSeal + 1; skipped < id.sealNumber(); skipped++) {
         unreadableManifests.add(ManifestId.forSeal(skipped));
+        listCompleteCorrections(skipped, skipped).forEach(this::registerUnreadableRevision);
       }
       openSeals.keySet().removeIf(number -> number <= id.sealNumber());
       lastCompleteSeal = Math.max(lastCompleteSeal, id.sealNumber());

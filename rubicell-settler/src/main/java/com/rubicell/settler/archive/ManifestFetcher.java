@@ -1,5 +1,6 @@
 package com.rubicell.settler.archive;
 
+import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.attestation.TrustFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,8 +49,29 @@ public final class ManifestFetcher {
       sealNumber++;
     }
     fetchManifests(catalog.listUnreadableManifests());
+    try {
+      if (sources.contains(archive)) {
+        fetchRevisionsOfUnreadableSeals();
+      }
+    } catch (IOException e) {
+      LOGGER.info("cannot list the revisions of unreadable manifests: {}", e.getMessage());
+    }
     fetchManifests(catalog.listPendingCorrections());
     return !sources.isEmpty();
+  }
+
+  /** A seal's directory shows its revisions, and each correction has a manifest of its own. */
+  private void fetchRevisionsOfUnreadableSeals() throws IOException {
+    for (ManifestId seal : catalog.listUnreadableManifests()) {
+      String directory = SealFiles.getPath(seal.sealNumber(), "");
+      List<ManifestId> revisions =
+          (seal.isSeal() ? archive.listNames(directory, "") : List.<String>of())
+              .stream()
+                  .flatMap(name -> ManifestId.parseStorePath(directory + name + "/file").stream())
+                  .toList();
+      revisions.forEach(catalog::registerUnreadableRevision);
+      fetchManifests(revisions);
+    }
   }
 
   /** Fetches unreadable manifests: at once, and then after each seal. Used by one thread. */

@@ -17,6 +17,12 @@ public interface PublishedContent {
    */
   List<StatementDigest> listMissingStatements(long fromPeriod, long toPeriod);
 
+  /**
+   * Returns whether a missing statement was signed or journaled before this process started. An
+   * earlier process may then have published it, without making it durable.
+   */
+  boolean isFromBeforeStart(StatementDigest digest);
+
   /** Returns true until it has read the dispatch entries that were committed before its start. */
   boolean mayLackDigests();
 

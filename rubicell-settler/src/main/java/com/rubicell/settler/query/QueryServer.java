@@ -84,7 +84,8 @@ public final class QueryServer {
                   new SettlerAnswer.Page(
                       content.listStatements(fromPeriod, toPeriod),
                       missingStatements,
-                      mayLackDigests));
+                      mayLackDigests,
+ missingStatements.stream().anyMatch(content::isFromBeforeStart)));
             }
             case SettlerQuery.GetBundle(long period, int revision, boolean includesJournals) ->
                 content

@@ -22,11 +22,13 @@ public record SettlerAnswer(long requestId, Body body) implements Message {
    * @param missingStatements those that the dispatch journal records, and this settler lacks
    * @param mayLackDigests whether it has yet to read the dispatch entries from before its start, so
    *     that {@code missingStatements} may be incomplete
+   * @param mayHaveLostStatements whether it may have published one of those before it restarted
    */
   public record Page(
       StatementPage page,
       @Since(3) List<StatementDigest> missingStatements,
-      @Since(4) boolean mayLackDigests)
+      @Since(4) boolean mayLackDigests,
+ @Since(7) boolean mayHaveLostStatements)
       implements Body {}
 
   /** Answers {@link SettlerQuery.GetBundle}. */

@@ -65,7 +65,7 @@ public final class SettlerClient implements FileSource {
         settlers.size());
   }
 
-  /** Throws if a statement may be published, and only a settler that did not answer can have it. */
+  /** Throws if a statement that no answer has may be published, by a settler that did not answer or has restarted since. */
   static StatementPage mergePages(List<SettlerAnswer.Page> answers, long toPeriod, int settlerCount)
       throws IOException {
     var statements =
@@ -88,12 +88,14 @@ public final class SettlerClient implements FileSource {
                 new StatementPage.PendingCorrection(statement.period(), statement.seal())));
     long lastPeriod = lastCompletePeriod;
     statements.removeIf(statement -> statement.period() > lastPeriod);
-    if (answers.size() < settlerCount) {
-      // A signer that has restarted, or lost its disk, learns only from the journal what it lacks.
-      if (2 * answers.stream().filter(answer -> !answer.mayLackDigests()).count() <= settlerCount) {
-        throw new IOException(
-            "too few of the available settlers have read the dispatch journal since their start");
-      }
+    // A signer that has restarted, or lost its disk, learns only from the journal what it lacks.
+    if (answers.size() < settlerCount
+        && 2 * answers.stream().filter(answer -> !answer.mayLackDigests()).count() <= settlerCount) {
+      throw new IOException(
+          "too few of the available settlers have read the dispatch journal since their start");
+    }
+    if (answers.size() < settlerCount
+        || answers.stream().anyMatch(SettlerAnswer.Page::mayHaveLostStatements)) {
       Set<Map.Entry<Long, Integer>> listedRevisions =
           statements.stream()
               .map(statement -> Map.entry(statement.period(), statement.revision()))

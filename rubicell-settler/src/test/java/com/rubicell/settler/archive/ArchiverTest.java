@@ -153,6 +153,20 @@ class ArchiverTest {
   }
 
   @Test
+  void doesNotListAPeriodWithoutTheRevisionOfALostManifest() throws IOException {
+    store.completeSeal(List.of(store.writeFile("period-7/statement.json", 1)));
+    store.completeNextSeal(1);
+    store.archiveAllSeals();
+    Files.delete(resolveManifest(3));
+    var replacement = new TestStore(directory.resolve("replacement"), archive, NO_PEERS);
+
+    replacement.storage.fetcher().fetchAllManifests();
+
+    assertFailure("0000000003.json", () -> replacement.catalog.listStatements(0, 7));
+    assertEquals(List.of(), replacement.catalog.listStatements(8, 9).statements());
+  }
+
+  @Test
   void findsTheLastSealForEveryCount() throws IOException {
     assertEquals(0, ManifestFiles.findLastSealNumber(archive));
     for (int sealCount = 2; sealCount < 19; sealCount++) {

@@ -17,12 +17,12 @@ class SettlerClientTest {
       new SettlerAnswer.Page(
           new StatementPage(List.of(), false, List.of()),
           List.of(new StatementDigest(5, 0, 1, Digest.ZERO)),
-          false);
+          false, false);
 
   @Test
   void countsASettlerThatMayLackDigestsOnlyIfAllAnswer() throws IOException {
-    var current = new SettlerAnswer.Page(LAGGING_PAGE.page(), List.of(), false);
-    var restarted = new SettlerAnswer.Page(LAGGING_PAGE.page(), List.of(), true);
+    var current = new SettlerAnswer.Page(LAGGING_PAGE.page(), List.of(), false, false);
+    var restarted = new SettlerAnswer.Page(LAGGING_PAGE.page(), List.of(), true, false);
 
     assertThrows(
         IOException.class, () -> SettlerClient.mergePages(List.of(current, restarted), 9, 3));
@@ -50,12 +50,22 @@ class SettlerClientTest {
     assertEquals(
         expected,
         SettlerClient.mergePages(
-            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of(), false)), 9, 3));
+            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of(), false, false)), 9, 3));
   }
 
   @Test
   void listsWithoutAStatementThatNoSettlerHas() throws IOException {
     assertEquals(
         LAGGING_PAGE.page(), SettlerClient.mergePages(Collections.nCopies(3, LAGGING_PAGE), 9, 3));
+  }
+
+  @Test
+  void refusesAListingOfAllSettlersIfOneMayHavePublishedBeforeItsRestart() {
+    var restarted =
+        new SettlerAnswer.Page(LAGGING_PAGE.page(), LAGGING_PAGE.missingStatements(), false, true);
+
+    assertThrows(
+        IOException.class,
+        () -> SettlerClient.mergePages(List.of(LAGGING_PAGE, LAGGING_PAGE, restarted), 9, 3));
   }
 }

@@ -19,4 +19,4 @@ Auditors need this release's verifier after a restore.
 
 ## Test
 
-`BookingAuditTest.doesNotBillABookingThatARestoreEnded`, and `RestoreTest`, which now requires no offer or bid after the cease.
+`BookingAuditTest.doesNotBillABookingThatARestoreEnded` and `RestoreGapSpansTest.writesCeasesThatBillNothing`.

@@ -197,7 +197,12 @@ public final class RestoreCommand implements Callable<Integer> {
                         + " ("
                         + entry.type()
                         + "), which depends on a lost one"));
-    report.retiredAuthorities().forEach(name -> lost.add("the retirement of the authority " + name + ", which the nodes trust again"));
+    report
+        .retiredAuthorities()
+        .forEach(
+            name ->
+                lost.add(
+                    "the retirement of the authority " + name + ", which the nodes trust again"));
     report.lostInstructionIds().forEach(id -> lost.add("acknowledged instruction " + id));
     printSection("Recovered", recovered, output);
     printSection("Kept, but not known to have been acknowledged", uncertain, output);

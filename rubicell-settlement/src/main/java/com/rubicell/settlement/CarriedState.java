@@ -245,7 +245,7 @@ public final class CarriedState {
               entry.instruction(),
               entry.getCutEndMillis(),
               entry.isUnpaid(),
- !entry.isCeaseOfRestore(),
+              !entry.isCeaseOfRestore(),
               lastLevelsPeriod);
     } else if (payload instanceof Instruction instruction) {
       // A leader writes this type until it has applied the ruleset, which may already be in force.
@@ -257,7 +257,7 @@ public final class CarriedState {
                   Span.INFINITE_MILLIS,
                   new ProfilePoints(instruction.pointOffsetsMillis(), instruction.totalWatts())
                       .isCease(),
- /* billsDisplacedSpans= */ true,
+                  /* billsDisplacedSpans= */ true,
                   lastLevelsPeriod)
               : List.of(summarizeInstruction(header.index(), instruction));
     } else if (payload instanceof Cancellation cancellation) {
@@ -265,7 +265,8 @@ public final class CarriedState {
           spans.applyCut(
               header.index(),
               new SpanCut.Removal(header.timeMillis(), cancellation.targetId()),
-              /* billsDisplacedSpans= */ true, lastLevelsPeriod);
+              /* billsDisplacedSpans= */ true,
+              lastLevelsPeriod);
     } else if (payload instanceof RulesetEntry ruleset) {
       spans.addRuleset(ruleset);
     } else if (payload instanceof RulesetWithdrawal withdrawal) {

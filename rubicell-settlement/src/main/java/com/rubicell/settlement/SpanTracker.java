@@ -104,7 +104,7 @@ final class SpanTracker {
             header.index(),
             new SpanCut.Replacement(
                 header.timeMillis(), instruction.startMillis(), cutEndMillis, regionIndexes),
- billsDisplacedSpans,
+            billsDisplacedSpans,
             lastLevelsPeriod);
     var span = new Span(instruction.startMillis(), instruction.getEndMillis());
     for (RegionSplit split : instruction.regions()) {
@@ -130,13 +130,15 @@ final class SpanTracker {
    * @param lastLevelsPeriod the greatest last period of an instruction from before the span rule. A
    *     replica has only the digest of those, so the cut itself is carried for as long as they are.
    */
-  List<CarriedInput> applyCut(long entryIndex, SpanCut cut, boolean billsDisplacedSpans, long lastLevelsPeriod) {
+  List<CarriedInput> applyCut(
+      long entryIndex, SpanCut cut, boolean billsDisplacedSpans, long lastLevelsPeriod) {
     lastCutMillis = cut.timeMillis();
     var inputs = new ArrayList<CarriedInput>(1);
     openSpans.applyCut(
         cut,
         displaced -> {
-          for (CarriedSpan part : billsDisplacedSpans ? listBilledParts(displaced) : List.<CarriedSpan>of()) {
+          for (CarriedSpan part :
+              billsDisplacedSpans ? listBilledParts(displaced) : List.<CarriedSpan>of()) {
             findOrAddChanges(inputs, entryIndex, computeLastPeriod(part))
                 .displacedSpans()
                 .add(part);

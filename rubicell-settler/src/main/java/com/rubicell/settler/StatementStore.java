@@ -114,7 +114,8 @@ final class StatementStore implements PublishedContent {
   void recordEntry(Entry entry) {
     if (entry.header().journalId() == JournalIds.DISPATCH) {
       if (entry.header().type() == DispatchEntryType.STATEMENT_DIGEST.getNumber()) {
-        indexByMissingStatement.put(RecordCodec.of(StatementDigest.class).decode(entry.payload()), entry.header().index());
+        indexByMissingStatement.put(
+            RecordCodec.of(StatementDigest.class).decode(entry.payload()), entry.header().index());
       } else if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
         journaledHashBySeal.put(
             RecordCodec.of(Seal.class).decode(entry.payload()).number(),

@@ -1,25 +1,20 @@
 package com.rubicell.settler;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Random;
-import java.nio.file.Files;
-import com.rubicell.journal.EntryHeader;
-import com.rubicell.attestation.ConsistencyProof;
-import com.rubicell.attestation.Checkpoint;
-import com.rubicell.verifier.bundle.SealFiles;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.Attestation;
+import com.rubicell.attestation.Checkpoint;
+import com.rubicell.attestation.ConsistencyProof;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.Seal;
@@ -36,18 +31,23 @@ import com.rubicell.settler.archive.TestStore;
 import com.rubicell.settler.signing.KeyRing;
 import com.rubicell.settler.signing.SignatureOffer;
 import com.rubicell.testkit.Simulation;
+import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A settler on a new host, whose empty archive has confirmed that no seal exists. */
 class StatementStoreTest {
@@ -198,15 +198,25 @@ class StatementStoreTest {
       end =
           start.appendLeaves(
               Stream.of(0, 1, 2)
-                  .map(index -> Digest.compute(headers, index * EntryHeader.BYTES, EntryHeader.BYTES))
+                  .map(
+                      index ->
+                          Digest.compute(headers, index * EntryHeader.BYTES, EntryHeader.BYTES))
                   .toList());
       store
           .getCatalog()
           .openSeal(
               new SealManifest(
-                  number, List.of(end.treeSize()), start.format(), end.format(), "", List.of(), List.of(), List.of()));
+                  number,
+                  List.of(end.treeSize()),
+                  start.format(),
+                  end.format(),
+                  "",
+                  List.of(),
+                  List.of(),
+                  List.of()));
     }
-    Path file = store.getDirectory().resolve(SealFiles.getHeadersPath(sealCount, JournalIds.DISPATCH));
+    Path file =
+        store.getDirectory().resolve(SealFiles.getHeadersPath(sealCount, JournalIds.DISPATCH));
     Files.createDirectories(file.getParent());
     Files.write(file, headers);
 

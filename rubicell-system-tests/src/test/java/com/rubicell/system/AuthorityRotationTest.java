@@ -1,7 +1,5 @@
 package com.rubicell.system;
 
-import com.rubicell.node.cluster.CertificateInventory;
-import com.rubicell.node.cluster.AuthorityRotation;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +11,8 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.OperatorInstruction;
 import com.rubicell.client.statement.StatementClient;
+import com.rubicell.node.cluster.AuthorityRotation;
+import com.rubicell.node.cluster.CertificateInventory;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;

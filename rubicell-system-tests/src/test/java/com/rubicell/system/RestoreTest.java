@@ -226,9 +226,10 @@ class RestoreTest {
       assertTrue(
           statement.findValuesAsText("instructed_j").stream().allMatch("0"::equals),
           statement.toString());
+      // Under gb-balancing, the offer that the booking displaced is unwound with an equal bid.
       for (JsonNode result : statement.findParents("offer_j")) {
-        assertEquals(0, result.get("offer_j").asLong(), statement.toString());
-        assertEquals(0, result.get("bid_j").asLong(), statement.toString());
+        assertEquals(
+            result.get("offer_j").asLong(), -result.get("bid_j").asLong(), statement.toString());
       }
     }
   }

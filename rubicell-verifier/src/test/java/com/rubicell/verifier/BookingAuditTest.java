@@ -1,19 +1,18 @@
 package com.rubicell.verifier;
 
-import com.rubicell.protocol.Digest;
-import java.util.Optional;
-import com.rubicell.model.column.IntColumn;
-import com.rubicell.model.dispatch.InstructionRequest;
-import com.rubicell.model.dispatch.RegionSplit;
-import com.rubicell.model.dispatch.SpanInstruction;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
+import com.rubicell.model.dispatch.SpanInstruction;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.SyntheticJournals;
@@ -25,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,7 +101,8 @@ class BookingAuditTest {
             new int[] {0, InstructionRequest.CEASE_DURATION_MILLIS},
             new long[2],
             List.of(
-                new RegionSplit(0, new long[2], new byte[2], List.of(IntColumn.encode(new int[1])))));
+                new RegionSplit(
+                    0, new long[2], new byte[2], List.of(IntColumn.encode(new int[1])))));
     journals.appendEntry(isSpanInstruction ? SpanInstruction.of(cease) : cease);
 
     assertResult(expectedStatus, expectedText, writeBundle(), "--receipts", createReceiptsFile());

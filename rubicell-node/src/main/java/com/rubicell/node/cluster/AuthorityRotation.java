@@ -1,7 +1,7 @@
 package com.rubicell.node.cluster;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.rubicell.api.RenewalServer;
 import com.rubicell.client.operator.ApiClient;
 import com.rubicell.protocol.NodeId;

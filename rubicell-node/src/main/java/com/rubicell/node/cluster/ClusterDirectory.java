@@ -121,8 +121,8 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
   }
 
   /**
-   * Returns the data directory of each listed node, and of each other node that {@code hosts} holds,
-   * as one that was added after this copy of the configuration was made.
+   * Returns the data directory of each listed node, and of each other node that {@code hosts}
+   * holds, as one that was added after this copy of the configuration was made.
    */
   public Map<NodeId, Path> listDataDirectories() throws IOException {
     var directoryByNode = new LinkedHashMap<NodeId, Path>();
@@ -130,7 +130,8 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
     for (Path hostDirectory : listHostFiles("hosts", "")) {
       for (String name : Objects.requireNonNullElse(hostDirectory.toFile().list(), new String[0])) {
         Path directory = hostDirectory.resolve(name).resolve(NodeContext.DATA_DIRECTORY);
-        if (name.matches("(dispatch|settler|metering-[0-9]+)-[0-9]") && Files.isDirectory(directory)) {
+        if (name.matches("(dispatch|settler|metering-[0-9]+)-[0-9]")
+            && Files.isDirectory(directory)) {
           directoryByNode.putIfAbsent(NodeId.parse(name), directory);
         }
       }

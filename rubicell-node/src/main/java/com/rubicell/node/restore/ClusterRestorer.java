@@ -212,7 +212,8 @@ public final class ClusterRestorer {
             : dispatch.getLastTimeMillis();
     // The first leader journals the new epoch, because its time must follow every lost instruction.
     var lastEntries = new ArrayList<DispatchEntry>();
-    FleetCease.createCease(dependencies, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
+    FleetCease.createCease(
+            dependencies, Instruction.RESTORE_ID_PREFIX + settings.epoch(), idleMillis)
         .ifPresent(lastEntries::add);
     restrictions.listEntriesAfter(state.getPendingRestrictionParts()).stream()
         .map(dependencies::removeUnenrolledBatteries)

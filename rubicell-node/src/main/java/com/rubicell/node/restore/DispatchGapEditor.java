@@ -135,7 +135,8 @@ final class DispatchGapEditor {
   /** The parts of a large change of restrictions follow its {@link RestrictionParts} in order. */
   private void recordPendingParts(Entry lostEntry) {
     RestrictionParts parts = dependencies.state().getPendingRestrictionParts();
-    if (!hasRecordedParts && !journal.hasRestrictionsAfter(lostEntry.header().index(), parts.payloads())) {
+    if (!hasRecordedParts
+        && !journal.hasRestrictionsAfter(lostEntry.header().index(), parts.payloads())) {
       hasRecordedParts = true;
       partsInGaps.add(
           JournalRebuilder.replacePayload(
@@ -226,8 +227,7 @@ final class DispatchGapEditor {
     EntryHeader header = entry.header();
     Optional<DispatchEntry> cease =
         mayEndInstructions && needsCease
-            ? FleetCease.createCease(
-                dependencies, formatInstructionId(header), header.timeMillis())
+            ? FleetCease.createCease(dependencies, formatInstructionId(header), header.timeMillis())
             : Optional.empty();
     if (cease.isPresent()) {
       needsCease = false;

@@ -1,6 +1,5 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.model.dispatch.SpanInstruction;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -8,6 +7,7 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
+import com.rubicell.model.dispatch.SpanInstruction;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -17,12 +17,21 @@ import java.util.stream.IntStream;
 final class FleetCease {
   private FleetCease() {}
 
-  /** Returns a cease that ends every instruction and booking, unless the fleet has no region. See {@link SpanInstruction#isCeaseOfRestore}. */
+  /**
+   * Returns a cease that ends every instruction and booking, unless the fleet has no region. See
+   * {@link SpanInstruction#isCeaseOfRestore}.
+   */
   static Optional<DispatchEntry> createCease(
       EntryDependencies dependencies, String instructionId, long timeMillis) {
     ProfilePoints points = createCeasePoints();
     return createIdleInstruction(
-            dependencies.state(), instructionId, timeMillis, timeMillis, Optional.empty(), points, _ -> true)
+            dependencies.state(),
+            instructionId,
+            timeMillis,
+            timeMillis,
+            Optional.empty(),
+            points,
+            _ -> true)
         .map(cease -> dependencies.hasSpanRule(timeMillis) ? SpanInstruction.of(cease) : cease);
   }
 

@@ -40,7 +40,8 @@ public record RestoreReport(
     List<String> missingRestrictions,
     List<Long> missingSeals,
     List<DiscardedEntry> discardedEntries,
-    List<String> ignoredDisks, List<String> retiredAuthorities) {
+    List<String> ignoredDisks,
+    List<String> retiredAuthorities) {
 
   /** An intact dispatch entry that refers to something in a gap. */
   public record DiscardedEntry(long index, String type) {}

@@ -1,17 +1,16 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.node.cluster.AuthorityRotation;
-import com.rubicell.security.AuthorityNames;
-import java.util.Map;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.node.cluster.AuthorityRotation;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.protocol.RevocationList;
+import com.rubicell.security.AuthorityNames;
 import com.rubicell.settler.archive.ArchiveConfiguration;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.EpochLayout;
@@ -29,8 +28,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -63,7 +62,8 @@ final class RestoreSources {
     epochs = ArchivedEpochs.readEpochs(cluster.configuration(), wholeArchives, trustFile);
     layout = HistorySelector.selectHistory(cluster, epochs, continuedEpoch).layout();
     archives = wholeArchives.stream().map(layout::createView).toList();
-    stores = addDirectories(
+    stores =
+        addDirectories(
             archives,
             cluster.listDataDirectories().entrySet().stream()
                 .filter(data -> data.getKey().role() == NodeRole.SETTLER)
@@ -280,12 +280,9 @@ final class RestoreSources {
    * Returns {@code sources}, followed by each of {@code paths} that exists. All resume a failed
    * read.
    */
-  private List<ListableSource> addDirectories(
-      List<ListableSource> sources, Stream<Path> paths) {
+  private List<ListableSource> addDirectories(List<ListableSource> sources, Stream<Path> paths) {
     Stream<ListableSource> directories =
-        paths
-            .filter(directory -> !Files.notExists(directory))
-            .map(DirectoryArchive::new);
+        paths.filter(directory -> !Files.notExists(directory)).map(DirectoryArchive::new);
     return Stream.concat(sources.stream(), directories)
         .map(RetryingFileSource::wrapSource)
         .distinct()

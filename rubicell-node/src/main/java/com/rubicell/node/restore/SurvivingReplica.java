@@ -1,16 +1,15 @@
 package com.rubicell.node.restore;
 
-import java.util.Map;
-import com.rubicell.journal.JournalIds;
-import com.rubicell.protocol.NodeRole;
 import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.StoredLog;
+import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.storage.FileDisk;
 import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Pem;
 import com.rubicell.settler.history.EntrySource;
@@ -22,6 +21,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 

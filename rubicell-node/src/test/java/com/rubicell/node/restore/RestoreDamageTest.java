@@ -12,7 +12,6 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.store.SpoolPaths;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -98,5 +97,4 @@ class RestoreDamageTest extends RestoreFixture {
     }
     return store;
   }
-
 }

@@ -1,10 +1,5 @@
 package com.rubicell.node.restore;
 
-import java.util.Optional;
-import com.rubicell.dispatch.market.MeterCorrectionLedger;
-import com.rubicell.model.dispatch.MeterCorrection;
-import com.rubicell.model.dispatch.MeterCorrectionDecision;
-import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -23,6 +18,7 @@ import com.rubicell.consensus.storage.ReplicaSeeder;
 import com.rubicell.consensus.storage.SegmentFormat;
 import com.rubicell.consensus.storage.StoredLog;
 import com.rubicell.consensus.storage.TestMetadata;
+import com.rubicell.dispatch.market.MeterCorrectionLedger;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -32,6 +28,9 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.Genesis;
+import com.rubicell.model.dispatch.MeterCorrection;
+import com.rubicell.model.dispatch.MeterCorrectionDecision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.model.reading.ReadingBatchBuilder;
@@ -58,6 +57,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,9 +194,7 @@ abstract class RestoreFixture {
     var ledger = new MeterCorrectionLedger(settings.periodSeconds(), List.of());
     var corrections = new ArrayList<MeterCorrection>();
     for (DispatchEntry entry :
-        log.stream()
-            .flatMap(entry -> DispatchEntry.decode(entry).stream())
-            .toList()) {
+        log.stream().flatMap(entry -> DispatchEntry.decode(entry).stream()).toList()) {
       ledger.applyEntry(entry);
       if (entry instanceof MeterCorrection correction) {
         corrections.add(correction);
@@ -257,7 +255,8 @@ abstract class RestoreFixture {
     StoredLog log =
         StoredLog.openLog(Replicas.openDisk(cluster.getDataDirectory(NodeId.parse(node))))
             .orElseThrow();
-    return LongStream.rangeClosed(log.getMetadata().anchor().firstIndex(), log.getCommitBoundary().index())
+    return LongStream.rangeClosed(
+            log.getMetadata().anchor().firstIndex(), log.getCommitBoundary().index())
         .mapToObj(index -> log.readEntry(index).orElseThrow())
         .toList();
   }

@@ -121,6 +121,21 @@ class RestoreGapSpansTest extends RestoreFixture {
     assertEquals(List.of(), report.lostInstructionIds());
   }
 
+  @Test
+  void writesCeasesThatBillNothing() throws IOException {
+    appendEntry(dispatchLog, 1, SpanInstruction.of(createInstruction("kept", 0, 60_000, 1000)));
+
+    restoreWithGap();
+
+    assertEquals(
+        List.of("rubicell-restore-epoch-2-entry-5", "rubicell-restore-epoch-2"),
+        readLog("dispatch-1").stream()
+            .flatMap(entry -> DispatchEntry.decode(entry).stream())
+            .filter(entry -> entry instanceof SpanInstruction span && span.isCeaseOfRestore())
+            .map(entry -> entry.findInstruction().orElseThrow().instructionId())
+            .toList());
+  }
+
   /** Returns the restored log, up to the replacement of the discarded instruction. */
   private List<Entry> restoreUnderGbBalancing(long keptLeadMillis, long leadMillis)
       throws IOException {

@@ -2,16 +2,8 @@ package com.rubicell.node.restore;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.rubicell.dispatch.market.MeterCorrectionLedger;
-import com.rubicell.model.dispatch.DispatchEntry;
-import com.rubicell.model.dispatch.MeterCorrection;
-import com.rubicell.model.dispatch.MeterCorrectionDecision;
-import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +25,4 @@ class RestoreMeterCorrectionsTest extends RestoreFixture {
 
     assertEquals(expected, listCorrectionsAfterFirstLeader(readLog("dispatch-4")));
   }
-
 }

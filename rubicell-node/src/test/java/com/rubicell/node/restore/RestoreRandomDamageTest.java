@@ -159,7 +159,8 @@ class RestoreRandomDamageTest extends RestoreFixture {
     for (Entry entry : log) {
       spool.appendEntry(entry);
       EntryHeader header = entry.header();
-      int endOffset = byteCountByPeriod.merge(header.period(), header.payloadLength(), Integer::sum);
+      int endOffset =
+          byteCountByPeriod.merge(header.period(), header.payloadLength(), Integer::sum);
       if (header.index() < firstUnsealedIndex || !drawDamage(header.index(), log)) {
         continue;
       }
@@ -214,7 +215,8 @@ class RestoreRandomDamageTest extends RestoreFixture {
 
   private static Map<String, Restriction> computeOpenRestrictions(Stream<Entry> entries) {
     var restrictionById = new TreeMap<String, Restriction>();
-    for (DispatchEntry entry : entries.flatMap(each -> DispatchEntry.decode(each).stream()).toList()) {
+    for (DispatchEntry entry :
+        entries.flatMap(each -> DispatchEntry.decode(each).stream()).toList()) {
       if (entry instanceof RestrictionAddition addition) {
         addition.restrictions().forEach(added -> restrictionById.put(added.restrictionId(), added));
       } else if (entry instanceof RestrictionEnd end) {

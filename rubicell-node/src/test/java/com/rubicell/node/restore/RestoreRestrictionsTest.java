@@ -1,7 +1,5 @@
 package com.rubicell.node.restore;
 
-import java.security.cert.X509Certificate;
-import com.rubicell.node.cluster.AuthorityRotation;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -25,6 +23,7 @@ import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
+import com.rubicell.node.cluster.AuthorityRotation;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.history.UnsealedRestrictions;
@@ -33,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -264,7 +264,8 @@ class RestoreRestrictionsTest extends RestoreFixture {
   @Test
   void refusesADirectoryThatTrustsARetiredAuthority() throws IOException {
     writeReplica("dispatch-0", dispatchLog, 2);
-    X509Certificate authority = new AuthorityRotation(cluster).listAuthorities().getFirst().getFirst();
+    X509Certificate authority =
+        new AuthorityRotation(cluster).listAuthorities().getFirst().getFirst();
     appendEntry(dispatchLog, 1, new Revocation("test", authority.getSerialNumber().toString(16)));
     archiveRestrictions();
 

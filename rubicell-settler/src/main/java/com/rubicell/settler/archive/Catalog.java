@@ -160,7 +160,9 @@ public final class Catalog {
     return List.copyOf(unreadableManifests);
   }
 
-  /** Records a revision that a seal yielded, although its manifest is unreadable. Its listing fails. */
+  /**
+   * Records a revision that a seal yielded, although its manifest is unreadable. Its listing fails.
+   */
   synchronized void registerUnreadableRevision(ManifestId revision) {
     indexRevision(revision.sealNumber(), revision.period());
   }

@@ -1,7 +1,7 @@
 package com.rubicell.settler.archive;
 
-import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

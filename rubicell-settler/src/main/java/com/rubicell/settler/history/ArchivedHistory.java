@@ -128,7 +128,8 @@ public final class ArchivedHistory {
   public Optional<String> findConflictingSpoolWithoutEpoch(
       int journalId, Map<Long, Digest> hashByIndex) {
     for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
-      StoredRange range = spool.epoch() == SpoolEpoch.UNKNOWN ? spool.openRange() : StoredRange.EMPTY;
+      StoredRange range =
+          spool.epoch() == SpoolEpoch.UNKNOWN ? spool.openRange() : StoredRange.EMPTY;
       for (Map.Entry<Long, Digest> hash : hashByIndex.entrySet()) {
         if (range
             .findHeader(hash.getKey())

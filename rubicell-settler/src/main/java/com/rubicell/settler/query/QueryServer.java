@@ -85,7 +85,7 @@ public final class QueryServer {
                       content.listStatements(fromPeriod, toPeriod),
                       missingStatements,
                       mayLackDigests,
- missingStatements.stream().anyMatch(content::isFromBeforeStart)));
+                      missingStatements.stream().anyMatch(content::isFromBeforeStart)));
             }
             case SettlerQuery.GetBundle(long period, int revision, boolean includesJournals) ->
                 content

@@ -28,7 +28,7 @@ public record SettlerAnswer(long requestId, Body body) implements Message {
       StatementPage page,
       @Since(3) List<StatementDigest> missingStatements,
       @Since(4) boolean mayLackDigests,
- @Since(7) boolean mayHaveLostStatements)
+      @Since(7) boolean mayHaveLostStatements)
       implements Body {}
 
   /** Answers {@link SettlerQuery.GetBundle}. */

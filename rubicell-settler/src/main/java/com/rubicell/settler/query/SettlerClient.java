@@ -65,7 +65,10 @@ public final class SettlerClient implements FileSource {
         settlers.size());
   }
 
-  /** Throws if a statement that no answer has may be published, by a settler that did not answer or has restarted since. */
+  /**
+   * Throws if a statement that no answer has may be published, by a settler that did not answer or
+   * has restarted since.
+   */
   static StatementPage mergePages(List<SettlerAnswer.Page> answers, long toPeriod, int settlerCount)
       throws IOException {
     var statements =
@@ -90,7 +93,8 @@ public final class SettlerClient implements FileSource {
     statements.removeIf(statement -> statement.period() > lastPeriod);
     // A signer that has restarted, or lost its disk, learns only from the journal what it lacks.
     if (answers.size() < settlerCount
-        && 2 * answers.stream().filter(answer -> !answer.mayLackDigests()).count() <= settlerCount) {
+        && 2 * answers.stream().filter(answer -> !answer.mayLackDigests()).count()
+            <= settlerCount) {
       throw new IOException(
           "too few of the available settlers have read the dispatch journal since their start");
     }

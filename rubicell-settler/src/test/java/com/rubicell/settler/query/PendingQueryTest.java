@@ -49,7 +49,8 @@ class PendingQueryTest {
   @Test
   void listsFromAMajorityWhenOneSettlerIsDown() {
     var page =
-        new SettlerAnswer.Page(new StatementPage(List.of(), false, List.of()), List.of(), false, false);
+        new SettlerAnswer.Page(
+            new StatementPage(List.of(), false, List.of()), List.of(), false, false);
     PendingQuery query = sendQuery(new SettlerQuery.ListStatements(0, 9));
     query.handleAnswer(SETTLERS.get(1), page);
     query.handleAnswer(SETTLERS.get(2), page);
@@ -63,7 +64,8 @@ class PendingQueryTest {
   void listingWithAMajorityWaitsForASlowSettlerButNotForAHungOne(
       int slowRetryCount, int expectedPageCount) {
     var page =
-        new SettlerAnswer.Page(new StatementPage(List.of(), false, List.of()), List.of(), false, false);
+        new SettlerAnswer.Page(
+            new StatementPage(List.of(), false, List.of()), List.of(), false, false);
     PendingQuery query = sendQuery(new SettlerQuery.ListStatements(0, 9));
     query.handleAnswer(SETTLERS.get(1), page);
     query.handleAnswer(SETTLERS.get(2), page);

@@ -17,7 +17,8 @@ class SettlerClientTest {
       new SettlerAnswer.Page(
           new StatementPage(List.of(), false, List.of()),
           List.of(new StatementDigest(5, 0, 1, Digest.ZERO)),
-          false, false);
+          false,
+          false);
 
   @Test
   void countsASettlerThatMayLackDigestsOnlyIfAllAnswer() throws IOException {
@@ -50,7 +51,9 @@ class SettlerClientTest {
     assertEquals(
         expected,
         SettlerClient.mergePages(
-            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of(), false, false)), 9, 3));
+            List.of(LAGGING_PAGE, new SettlerAnswer.Page(expected, List.of(), false, false)),
+            9,
+            3));
   }
 
   @Test

@@ -515,7 +515,9 @@ class UnsentInstructionTest {
     fixture.runForMillis(delayMillis);
     fixture.dropsSetpoints = false;
     fixture.dropsRenewals = false;
-    fixture.connectInverter("west-0", inverters.getFirst());
+    if (delayMillis > 0) {
+      fixture.connectInverter("west-0", inverters.getFirst());
+    }
     fixture.runForMillis(30_000);
 
     assertEquals(

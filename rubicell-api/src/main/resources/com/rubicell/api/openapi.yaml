@@ -1297,7 +1297,7 @@ components:
         pairs: {type: array, items: {$ref: "#/components/schemas/BidOfferPair"}}
         measured_baseline:
           type: object
-          description: The baseline of the seconds that no segment covers. It is present once an instruction covers the period. From pay-as-instructed/5 and gb-balancing/4 on, the leader replaces it shortly before each instruction starts.
+          description: The baseline of the seconds that no segment covers. It is the one that an instruction would get now. From pay-as-instructed/5 and gb-balancing/4 on, the leader replaces it shortly before each instruction starts.
           required: [power_w, from, to]
           properties:
             power_w: {$ref: "#/components/schemas/Power"}

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
+import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -115,6 +116,14 @@ class HomeBaselineTest {
             .requireRefused(
                 RefusalReason.INSUFFICIENT_CAPACITY, cluster.createRequest("now", -11_001, "north"))
             .availableWatts());
+  }
+
+  @Test
+  void showsTheMeasuredBaselineOfAPeriodWithoutAnInstruction() {
+    connectHomes(1_000, 0);
+    MarketValues values =
+        cluster.runQuery(new DispatchRequest.ListMarketValues("north", 0, 1), MarketValues.class);
+    assertEquals(4_000, values.periods().getFirst().measuredBaseline().orElseThrow().watts());
   }
 
   /** The first battery is held at its reserve, and the other three homes then use 2 kW each. */

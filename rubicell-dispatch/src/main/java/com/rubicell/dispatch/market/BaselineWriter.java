@@ -56,12 +56,17 @@ final class BaselineWriter {
   }
 
   /** Returns the measured baseline that an instruction from {@code period} on would have now. */
-  long findWatts(int regionIndex, long period, long timeMillis) {
+  Optional<Measurement> findMeasurement(int regionIndex, long period, long timeMillis) {
     return ledger
         .getRegion(regionIndex)
         .findFixedMeasurement(period)
         .filter(_ -> !ledger.hasOwnUseRule(period))
-        .or(() -> meter.findMeasurement(regionIndex, period, timeMillis))
+        .or(() -> meter.findMeasurement(regionIndex, period, timeMillis));
+  }
+
+  /** Returns the watts of {@link #findMeasurement}, or else the present released output. */
+  long findWatts(int regionIndex, long period, long timeMillis) {
+    return findMeasurement(regionIndex, period, timeMillis)
         .map(Measurement::watts)
         .orElseGet(() -> source.findReleasedWatts(regionIndex).orElse(0));
   }

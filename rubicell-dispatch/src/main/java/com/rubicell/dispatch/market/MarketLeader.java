@@ -7,6 +7,7 @@ import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
@@ -79,6 +80,13 @@ public final class MarketLeader {
             });
     segments.sort(Comparator.comparingLong(Profile::startMillis));
     return new RegionBaseline(segments, baselines.findWatts(regionIndex, firstPeriod, timeMillis));
+  }
+
+  /** Returns the measured baseline that an instruction in {@code period} would have now. */
+  public Optional<Measurement> findMeasurement(int regionIndex, long period, long timeMillis) {
+    return ledger.hasBaselineRule(period)
+        ? baselines.findMeasurement(regionIndex, period, timeMillis)
+        : Optional.empty();
   }
 
   /** Returns why an instruction over {@code span} must be refused, if a region lacks prices. */

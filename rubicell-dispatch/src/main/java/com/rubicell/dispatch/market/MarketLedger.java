@@ -13,6 +13,7 @@ import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.PriceReset;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -133,6 +135,7 @@ public final class MarketLedger {
                       getOrAddRegion(region.regionIndex())
                           .addMeasurement(
                               baseline.period(), region, hasOwnUseRule(baseline.period())));
+      case PriceReset _ -> marketByRegion.values().forEach(RegionMarket::clearImportedPrices);
       case IdleOutput(var regions) ->
           regions.forEach(region -> getOrAddRegion(region.regionIndex()).setIdleOutput(region));
       case DerivedBaseline derived -> applyEntry(derived.toBaseline(getPeriodSeconds()));
@@ -174,7 +177,11 @@ public final class MarketLedger {
    * Returns what an instruction that is accepted in {@code currentPeriod} would be settled with.
    */
   public List<MarketValues.PeriodValues> listValues(
-      int regionIndex, long firstPeriod, int periodCount, long currentPeriod) {
+      int regionIndex,
+      long firstPeriod,
+      int periodCount,
+      long currentPeriod,
+      LongFunction<Optional<MeasuredBaseline.Measurement>> measurementFinder) {
     return LongStream.range(firstPeriod, firstPeriod + periodCount)
         .mapToObj(
             period ->
@@ -186,7 +193,7 @@ public final class MarketLedger {
                         .map(RegionLadder::pairs)
                         .orElse(List.of()),
                     getRegion(regionIndex).getBaseline(period),
-                    getRegion(regionIndex).findFixedMeasurement(period),
+                    measurementFinder.apply(period),
                     isBaselineFixed(regionIndex, period)
                         || (period <= currentPeriod
                             && !acceptsFirstPrices(regionIndex, period, currentPeriod))))

@@ -124,6 +124,11 @@ final class RegionMarket {
     return pairCount;
   }
 
+  void clearImportedPrices() {
+    importedPrices.clear();
+    pairCount = 0;
+  }
+
   void setBaseline(long period, List<Baseline.Segment> segments) {
     segmentCount += segments.size() - getBaseline(period).size();
     baselines.put(period, segments);

@@ -297,7 +297,9 @@ public final class QueryProcessor {
                     regionIndex,
                     Math.max(currentPeriod, query.firstPeriod()),
                     query.periodCount(),
-                    currentPeriod));
+                    currentPeriod,
+                    period ->
+                        conditions.findMeasurement(regionIndex, period, log.getTimeMillis())));
   }
 
   private DispatchReply createReply(DispatchRequest.Query query) {

@@ -365,6 +365,7 @@ public final class DispatchClient {
           BID_OFFER_LADDERS,
           MEASURED_BASELINE,
           IDLE_OUTPUT,
+          PRICE_RESET,
           OFFLINE_BATTERIES,
           OFFLINE_BATTERIES_WITH_OWN_USE,
           POWER_LIMITS,

@@ -18,6 +18,7 @@ import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.PriceReset;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Resplit;
@@ -153,6 +154,7 @@ public final class ResplitPlanner {
           DeclarationChange _,
           MeasuredBaseline _,
           IdleOutput _,
+          PriceReset _,
           OwnUseEntry _,
           ZoneSharesBatch _ -> {}
       default -> agenda.requestAllVisits();

@@ -10,6 +10,7 @@ import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.PriceReset;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Span;
@@ -48,6 +49,21 @@ class MarketLeaderTest {
   }
 
   @Test
+  void refusesALaterPeriodAfterAPriceResetUntilPricesAreImported() {
+    MarketLedger ledger = createLedger(4, List.of());
+    ledger.applyEntry(new PriceReset());
+    MarketLeader leader = createLeader(ledger);
+    leader.prepareNextPeriod(10_000);
+    assertEquals(List.of(), entries);
+    assertFalse(isRefused(leader, 0, new Span(15_000, 20_000), 15_000));
+    assertTrue(isRefused(leader, 0, new Span(20_000, 30_000), 15_000));
+
+    leader.appendEntry(new BidOfferPrices("test", 2, PRICES), 15_000);
+
+    assertFalse(isRefused(leader, 0, new Span(20_000, 90_000), 15_000));
+  }
+
+  @Test
   void keepsThePricesThatPrecedeASnapshotOfTheFirstRelease() {
     MarketLeader leader = createLeader(List.of(2L));
     leader.prepareNextPeriod(10_000);
@@ -59,8 +75,8 @@ class MarketLeaderTest {
   void aBegunPeriodIsNotFixedWhileItCanTakeARegionsFirstPrices() {
     MarketLedger ledger = createLedger(2, List.of());
 
-    assertTrue(ledger.listValues(0, 5, 1, 5).getFirst().isFixed());
-    assertFalse(ledger.listValues(1, 5, 1, 5).getFirst().isFixed());
+    assertTrue(ledger.listValues(0, 5, 1, 5, _ -> Optional.empty()).getFirst().isFixed());
+    assertFalse(ledger.listValues(1, 5, 1, 5, _ -> Optional.empty()).getFirst().isFixed());
   }
 
   @Test

@@ -82,7 +82,8 @@ public sealed interface DispatchEntry
         ShardRebalance,
         OwnUseEntry,
         IdleOutput,
-        ZoneSharesBatch {
+        ZoneSharesBatch,
+        PriceReset {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

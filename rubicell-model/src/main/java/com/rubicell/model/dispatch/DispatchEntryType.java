@@ -86,7 +86,8 @@ public enum DispatchEntryType {
   OFFLINE_BATTERIES_WITH_OWN_USE(108, OfflineBatteries.class, 7),
   IDLE_OUTPUT(109, IdleOutput.class, 7),
   @Since(7)
-  ZONE_SHARES_BATCH(113, ZoneSharesBatch.class, 7);
+  ZONE_SHARES_BATCH(113, ZoneSharesBatch.class, 7),
+  PRICE_RESET(110, PriceReset.class, 7);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())

@@ -10,6 +10,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.PriceReset;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardAddition;
 import com.rubicell.model.dispatch.ShardRebalance;
@@ -219,6 +220,10 @@ public final class ClusterRestorer {
         .map(dependencies::removeUnenrolledBatteries)
         .forEach(lastEntries::add);
     lastEntries.addAll(gapEditor.listDeferredApprovals());
+    long idlePeriod = idleMillis / 1000 / settings.periodSeconds();
+    if (dispatch.hasGap() && state.copyRulesets().usesMarketInputs(idlePeriod, Long.MAX_VALUE)) {
+      lastEntries.add(new PriceReset());
+    }
     for (DispatchEntry entry : lastEntries) {
       rebuilder.appendEntry(entry.getType(), idleMillis, entry.encode());
     }

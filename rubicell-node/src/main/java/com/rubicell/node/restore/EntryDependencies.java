@@ -41,6 +41,7 @@ import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.dispatch.Overtake;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.PriceReset;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.Refusal;
@@ -190,6 +191,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           RefusedAttempts _,
           Overtake _,
           GatewayRegistration _,
+          PriceReset _,
           SystemPrice _,
           SystemPriceVersion _,
           MarketImportRecord _,

@@ -370,6 +370,10 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
     return hash.equals(hashByIndex.get(index));
   }
 
+  boolean hasGap() {
+    return !gapByLastIndex.isEmpty();
+  }
+
   private void addGap(long firstIndex, long lastIndex) {
     Gap adjacentGap = gapByLastIndex.remove(firstIndex - 1);
     gapByLastIndex.put(

@@ -9,6 +9,7 @@ import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.PriceReset;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Span;
@@ -134,6 +135,14 @@ class RestoreGapSpansTest extends RestoreFixture {
             .filter(entry -> entry instanceof SpanInstruction span && span.isCeaseOfRestore())
             .map(entry -> entry.findInstruction().orElseThrow().instructionId())
             .toList());
+  }
+
+  @Test
+  void carriesNoPricesOverAGapUnderGbBalancing() throws IOException {
+    var _ = restoreUnderGbBalancing(0, 30_000);
+
+    assertEquals(
+        Optional.of(new PriceReset()), DispatchEntry.decode(readLog("dispatch-1").getLast()));
   }
 
   /** Returns the restored log, up to the replacement of the discarded instruction. */

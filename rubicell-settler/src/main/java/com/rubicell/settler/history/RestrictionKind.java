@@ -73,6 +73,7 @@ public enum RestrictionKind {
           BID_OFFER_LADDERS,
           MEASURED_BASELINE,
           IDLE_OUTPUT,
+          PRICE_RESET,
           OFFLINE_BATTERIES,
           OFFLINE_BATTERIES_WITH_OWN_USE,
           POWER_LIMITS,

@@ -142,7 +142,11 @@ class RestoreGapSpansTest extends RestoreFixture {
     var _ = restoreUnderGbBalancing(0, 30_000);
 
     assertEquals(
-        Optional.of(new PriceReset()), DispatchEntry.decode(readLog("dispatch-1").getLast()));
+        new PriceReset(),
+        readLog("dispatch-1").stream()
+            .flatMap(entry -> DispatchEntry.decode(entry).stream())
+            .toList()
+            .getLast());
   }
 
   /** Returns the restored log, up to the replacement of the discarded instruction. */

@@ -52,6 +52,7 @@ interface RegionStatus {
   shortfall_w: number;
   metered_w: number;
   released_w: number;
+  unresponsive_w: number;
 }
 
 type DeliveryState =

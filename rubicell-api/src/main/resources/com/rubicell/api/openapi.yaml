@@ -1184,7 +1184,7 @@ components:
         sha256: {$ref: "#/components/schemas/Digest"}
     Region:
       type: object
-      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, required_w, instruction_index, instructed_w, shortfall_w, excess_w, metered_w, released_w, reporting_count, delivery]
+      required: [region_id, battery_count, available_count, offline_count, slow_link_count, not_delivering_count, clock_skew_count, identity_conflict_count, excluded_count, export_capacity_w, import_capacity_w, required_w, instruction_index, instructed_w, shortfall_w, excess_w, metered_w, released_w, unresponsive_w, reporting_count, delivery]
       properties:
         region_id: {$ref: "#/components/schemas/Id"}
         battery_count: {type: integer}
@@ -1204,6 +1204,7 @@ components:
         excess_w: {type: integer, format: int64}
         metered_w: {type: integer, format: int64}
         released_w: {type: integer, format: int64, description: "The part of metered_w that no setpoint asks for, such as what homes draw."}
+        unresponsive_w: {type: integer, format: int64, description: "The part of released_w that has not moved since its battery ignored a setpoint, as a stuck inverter does."}
         reporting_count: {type: integer, description: "The batteries that metered_w covers. If it is 0, the region's power is not known."}
         delivery: {$ref: "#/components/schemas/Delivery", description: "The outcomes of the region's latest setpoints, which may have ended. Each battery counts once."}
     Battery:

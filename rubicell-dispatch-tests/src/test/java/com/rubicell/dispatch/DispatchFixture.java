@@ -377,11 +377,13 @@ public final class DispatchFixture implements BatterySink {
               inverter.extension);
           int joules = inverter.advanceSecond(getUptimeMillis());
           if (inverter.sendsReadings) {
-            delivery.recordReading(
-                session,
-                simulation.getTimeMillis() / 1000 - 1,
-                joules,
-                state.getInstructionIndex(getUptimeMillis()));
+            long second = simulation.getTimeMillis() / 1000 - 1;
+            long instructionIndex = state.getInstructionIndex(getUptimeMillis());
+            inverter.unsentReadings.addLast(
+                () -> delivery.recordReading(session, second, joules, instructionIndex));
+          }
+          while (inverter.unsentReadings.size() > inverter.readingDelaySeconds) {
+            inverter.unsentReadings.removeFirst().run();
           }
         });
   }

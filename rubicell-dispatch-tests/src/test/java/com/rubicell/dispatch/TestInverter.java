@@ -13,6 +13,11 @@ class TestInverter {
   IntUnaryOperator response = watts -> watts;
   StatusExtension extension = StatusExtension.NONE;
   boolean sendsReadings = true;
+
+  /** Readings wait in {@link #unsentReadings} for this long. */
+  int readingDelaySeconds;
+
+  final ArrayDeque<Runnable> unsentReadings = new ArrayDeque<>();
   int chargeWattHours = 8_000;
   int outputWatts;
 

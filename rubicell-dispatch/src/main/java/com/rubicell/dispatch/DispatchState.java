@@ -304,7 +304,8 @@ public final class DispatchState implements DeliveryHost, SealContext {
             : BatteryEnrolment.NOT_RETIRED,
         hasRetirement && !battery.retired(),
         rating.hubId(),
-        ratingHistory.listFormerRatings(index));
+        ratingHistory.listFormerRatings(index),
+        getOwnUse(battery.regionIndex()).getValue(battery.regionOffset()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.rubicell.gateway;
 
 import com.rubicell.gateway.delivery.BatterySession;
+import com.rubicell.gateway.delivery.GatewayDelivery;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +49,8 @@ public final class BatteryClocks {
     boolean isOnTime = isOnTime(second, journalSecond);
     session.recordReadingTime(isOnTime);
     DeviceConnection subscriber = source.getDevice().findSubscriber();
-    if (subscriber != null && (second > journalSecond || !isOnTime)) {
+    if (subscriber != null
+        && (second > journalSecond || GatewayDelivery.isLate(second, journalSecond))) {
       subscriber.correctTime();
     }
     if (!isOnTime) {

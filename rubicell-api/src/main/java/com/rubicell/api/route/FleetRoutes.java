@@ -351,6 +351,7 @@ public final class FleetRoutes {
           .put("excess_w", region.excessWatts())
           .put("metered_w", region.meteredWatts())
           .put("released_w", region.releasedWatts())
+          .put("unresponsive_w", region.unresponsiveWatts())
           .put("reporting_count", region.reportingCount())
           .set("delivery", OutcomeFormatter.formatDelivery(region.delivery()));
     }

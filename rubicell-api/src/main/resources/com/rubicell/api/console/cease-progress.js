@@ -2,7 +2,7 @@
 
 import { countSetpoints } from "./delivery.js";
 import { formatCount, formatIds, formatPower, sumValues } from "./format.js";
-import { isSilent } from "./regions.js";
+import { computeHomeWatts, isSilent } from "./regions.js";
 
 /** @typedef {["success" | "warning" | "error", string]} State */
 
@@ -137,13 +137,13 @@ export class CeaseProgress {
 }
 
 /**
- * Released batteries serve their homes. The output of a battery that ignores its setpoints counts
- * as released too, so the whole output is suspect if there are enough of those.
+ * Released batteries serve their homes. A new gateway does not know which ones ignore their
+ * setpoints, so the whole output is suspect if enough have failed.
  * @param {RegionStatus} region
  */
 function computeUnstoppedWatts(region) {
   const hasFailures = region.not_delivering_count > IDLE_SHARE_OF_CAPACITY * region.battery_count;
-  return Math.abs(region.metered_w - (hasFailures ? 0 : region.released_w));
+  return Math.abs(region.metered_w - (hasFailures ? 0 : computeHomeWatts(region)));
 }
 
 /** @param {RegionStatus} region */

@@ -73,6 +73,11 @@ export function isSilent(region) {
   return region.reporting_count === 0 && region.battery_count > 0;
 }
 
+/** Returns the released output, without that of stuck inverters. @param {RegionStatus} region */
+export function computeHomeWatts(region) {
+  return region.released_w - region.unresponsive_w;
+}
+
 /** Without an instruction, the homes' output is no error. @param {RegionStatus} region */
 function computeErrorWatts(region) {
   return isSilent(region) ? undefined : region.metered_w - getExpectedWatts(region);
@@ -80,7 +85,7 @@ function computeErrorWatts(region) {
 
 /** @param {RegionStatus} region */
 function getExpectedWatts(region) {
-  return region.instruction_index ? region.instructed_w : region.released_w;
+  return region.instruction_index ? region.instructed_w : computeHomeWatts(region);
 }
 
 /** @param {RegionStatus} region @param {number} watts */

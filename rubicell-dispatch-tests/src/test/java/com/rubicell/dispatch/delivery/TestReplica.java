@@ -240,7 +240,8 @@ public final class TestReplica implements StateMachine, DeliveryHost {
             BatteryEnrolment.NOT_RETIRED,
             false,
             "",
-            List.of()));
+            List.of(),
+            OwnUseTable.UNKNOWN));
   }
 
   @Override

@@ -494,6 +494,7 @@ public final class QueryProcessor {
         sample.excessWatts(),
         sample.meteredWatts(),
         sample.releasedWatts(),
+        sample.unresponsiveWatts(),
         sample.reportingCount(),
         delivery.countLatestSetpoints(regionIndex));
   }

@@ -5,6 +5,7 @@ import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.leader.ReadingSums;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
+import com.rubicell.dispatch.delivery.message.OwnUseState;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.TelemetrySample;
@@ -63,7 +64,9 @@ final class TelemetrySampler {
     long outputWatts =
         telemetry.output().deliveredWatts()
             + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
-                ? telemetry.output().uninstructedWatts() + region.sumOfflineOwnUseWatts()
+                ? telemetry.output().uninstructedWatts()
+                    + telemetry.ownUse().getWatts(OwnUseState.UNMETERED)
+                    + region.sumOfflineOwnUseWatts()
                 : 0);
     long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
     long shortfallWatts =
@@ -75,6 +78,7 @@ final class TelemetrySampler {
         errorWatts + shortfallWatts,
         telemetry.meteredWatts(),
         telemetry.sumReleasedWatts(),
+        telemetry.output().sumUnmovedWatts(),
         readings.estimateStoredWattHours(telemetry.reportingBatteryCount()),
         telemetry.reportingBatteryCount(),
         region.getOffsetCount() - region.getVacatedOffsets().cardinality(),

@@ -172,6 +172,7 @@ public sealed interface DispatchReply
    * @param excessWatts the output beyond {@code instructedWatts}, or against it
    * @param meteredWatts the sum of the latest readings of {@code reportingCount} batteries
    * @param releasedWatts the part of {@code meteredWatts} that no setpoint asks for
+   * @param unresponsiveWatts the part of that from batteries that have ignored a setpoint
    * @param delivery the outcomes of the region's latest setpoints, one for each battery
    */
   record RegionStatus(
@@ -192,6 +193,7 @@ public sealed interface DispatchReply
       @Since(6) long excessWatts,
       long meteredWatts,
       @Since(6) long releasedWatts,
+      @Since(7) long unresponsiveWatts,
       int reportingCount,
       @Since(6) DeliveryCounts delivery) {
     public RegionStatus withSample(TelemetrySample.RegionSample sample) {
@@ -213,6 +215,7 @@ public sealed interface DispatchReply
           sample.excessWatts(),
           sample.meteredWatts(),
           sample.releasedWatts(),
+          sample.unresponsiveWatts(),
           sample.reportingCount(),
           delivery);
     }

@@ -20,6 +20,7 @@ public record TelemetrySample(long timeMillis, List<String> regionIds, List<Regi
       long excessWatts,
       long meteredWatts,
       long releasedWatts,
+      @Since(7) long unresponsiveWatts,
       long storedWattHours,
       int reportingCount,
       int batteryCount,

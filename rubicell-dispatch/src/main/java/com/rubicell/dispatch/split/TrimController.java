@@ -160,7 +160,7 @@ public final class TrimController implements Correction.Source {
   private void updateHomes(RegionLoop loop, RegionTelemetry telemetry, long timeMillis) {
     OwnUseSums sums = telemetry.ownUse();
     int homeWatts = selectHomeWatts(sums.getTable(), loop.homes.homeWatts());
-    loop.releasedWatts = telemetry.sumReleasedWatts() + sums.getWatts(OwnUseState.UNMETERED);
+    loop.releasedWatts = telemetry.sumReleasedWatts() + sums.sumMissingWatts();
     // Without homes, a split does not name the batteries that it holds.
     if (homeWatts == 0) {
       loop.homes = new Correction(0, loop.releasedWatts);

@@ -204,7 +204,7 @@ public final class BatterySession {
       monitor.recordEarlierFailure();
     }
     if (readingMillis == NO_TIME && (instructionIndex != 0 || region.findCurrentBatch() != null)) {
-      monitor.recordArrival();
+      monitor.recordArrival(enrolment.ownUse());
     }
     readingMillis = statusMillis;
     readingSecond = (int) second;

@@ -22,15 +22,24 @@ abstract class FailureDetector extends MeterFilter {
 
   private int failedSeconds;
   private int failedJoules;
+
+  /** The part of {@link #failedJoules} that no dead time explains. */
+  private int overdueJoules;
+
+  /** The furthest that the output has come in the setpoint's direction during this count. */
+  private int progressWatts;
+
   private boolean hasEarlierFailure;
   private byte failedLimits;
   private byte remainingReportSeconds;
 
   /**
    * {@code setpointWatts} is {@link ResponseMonitor#RELEASED} or a power, and {@code isUnmoved}
-   * says that the output has not followed the last change of it.
+   * says that the output has not followed the last change of it. The battery may take {@code
+   * responseSeconds} to start.
    */
-  final void countFailure(int joules, int previousJoules, int setpointWatts, boolean isUnmoved) {
+  final void countFailure(
+      int joules, int previousJoules, int setpointWatts, boolean isUnmoved, int responseSeconds) {
     boolean isHeld = setpointWatts != ResponseMonitor.RELEASED;
     long magnitude = isHeld ? Math.abs((long) setpointWatts) : 0;
     long sign = isHeld ? Integer.signum(setpointWatts) : 0;
@@ -47,12 +56,17 @@ abstract class FailureDetector extends MeterFilter {
       ignoresCommands &= magnitude < MIN_WATTS;
       return;
     }
+    if (10 * sign * joules < magnitude && hasProgressed(sign, magnitude)) {
+      resetFailureCount();
+    }
     failedSeconds++;
     // Only a reading of 0 J can lie between two steps of a meter.
-    failedJoules =
-        joules == 0
-            ? (int) Math.min(MIN_FAILED_JOULES, failedJoules + magnitude)
-            : MIN_FAILED_JOULES;
+    int missingJoules =
+        joules == 0 ? (int) Math.min(MIN_FAILED_JOULES, magnitude) : MIN_FAILED_JOULES;
+    failedJoules = Math.min(MIN_FAILED_JOULES, failedJoules + missingJoules);
+    if (joules != 0 || failedSeconds > Math.min(responseSeconds, MAX_DEAD_TIME_SECONDS)) {
+      overdueJoules = Math.min(MIN_FAILED_JOULES, overdueJoules + missingJoules);
+    }
     if (hasFailed()) {
       ignoresCommands = true;
       remainingReportSeconds = REPORT_SECONDS;
@@ -61,6 +75,16 @@ abstract class FailureDetector extends MeterFilter {
               ? PowerLimits.createFailed((int) sign)
               : PowerLimits.FAILED_IN_BOTH_DIRECTIONS;
     }
+  }
+
+  /** Returns whether an output below the setpoint has come nearer to it by a tenth of it. */
+  private boolean hasProgressed(long sign, long magnitude) {
+    int leastWatts = sign > 0 ? minWatts : -maxWatts;
+    if (failedSeconds > 0 && leastWatts - progressWatts < Math.max(MIN_WATTS, magnitude / 10)) {
+      return false;
+    }
+    progressWatts = sign > 0 ? maxWatts : -minWatts;
+    return true;
   }
 
   /**
@@ -78,6 +102,7 @@ abstract class FailureDetector extends MeterFilter {
   void resetFailureCount() {
     failedSeconds = 0;
     failedJoules = 0;
+    overdueJoules = 0;
   }
 
   /** Returns the directions in which the battery has proved not to follow, as power limits. */
@@ -86,7 +111,8 @@ abstract class FailureDetector extends MeterFilter {
   }
 
   boolean hasFailed() {
-    return failedSeconds >= (hasEarlierFailure ? MAX_DEAD_TIME_SECONDS / 2 : MAX_RESPONSE_SECONDS)
-        && failedJoules >= MIN_FAILED_JOULES;
+    return hasEarlierFailure
+        ? failedSeconds >= MAX_DEAD_TIME_SECONDS / 2 && failedJoules >= MIN_FAILED_JOULES
+        : failedSeconds >= MAX_RESPONSE_SECONDS && overdueJoules >= MIN_FAILED_JOULES;
   }
 }

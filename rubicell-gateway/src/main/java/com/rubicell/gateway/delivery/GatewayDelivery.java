@@ -272,12 +272,22 @@ public final class GatewayDelivery implements EnrolmentView {
     sender.handleStatus(session, uptimeMillis, nowMillis);
   }
 
+  /** Returns whether a reading is too old to describe its battery's present output or command. */
+  public static boolean isLate(long second, long journalSecond) {
+    return 1000 * (journalSecond - second - 1) >= SessionTiming.SILENCE_TIMEOUT_MILLIS;
+  }
+
   /** Records a live reading, for the region's metered power and the detection of non-delivery. */
   public void recordReading(
       BatterySession session, long second, int joules, long instructionIndex) {
     if (session.isAttached) {
       long nowMillis = clock.getNowMillis();
-      session.recordReading(second, joules, instructionIndex, nowMillis);
+      long inputMillis = clock.getJournalTimeMillis(nowMillis) - clock.getInputLagMillis();
+      if (isLate(second, inputMillis / 1000)) {
+        session.state.recordReading(second, joules, instructionIndex, session.statusMillis);
+      } else {
+        session.recordReading(second, joules, instructionIndex, nowMillis);
+      }
       examiner.examineIfDue(session, nowMillis);
       if (session.state.getServedIndex() == 0 && !session.state.needsNothing()) {
         sender.queueIfUnserved(session, session.statusMillis);

@@ -16,6 +16,14 @@ abstract class MeterFilter {
 
   private static final int MIN_STEP_JOULES = 3_600;
 
+  /** A smaller step counts as noise. */
+  private static final int MIN_OBSERVED_STEP_JOULES = 1_000;
+
+  /**
+   * A ramp of {@code r} W/s ends a run within the square root of this many errors over {@code r}.
+   */
+  private static final int RAMP_RUN_FACTOR = 16;
+
   /** One reading may be wrong by this fraction of its value. */
   private static final int ERROR_DIVISOR = 100;
 
@@ -31,7 +39,10 @@ abstract class MeterFilter {
 
   int maxWatts;
 
-  /** The step of which every reading has been a multiple, or 0 if that is below 1 Wh. */
+  /**
+   * The step of which every reading has been a multiple, or 0. One of 1, 2, 5 or 10 Wh is assumed
+   * at once, and any other once a reading has differed from both of its neighbours by it.
+   */
   int stepJoules = MAX_STEP_JOULES;
 
   /** Whether any reading was not 0 J. Until then, the step is only an upper bound. */
@@ -49,6 +60,14 @@ abstract class MeterFilter {
 
   private int lastChangeJoules;
 
+  /** The greatest common divisor of the readings, until that is too small for a step. */
+  private int divisorJoules;
+
+  /** The reading before the last, and how many equal ones ended with it. */
+  private int secondLastJoules;
+
+  private int equalCount;
+
   /**
    * Returns whether the reading ended a run. {@code isSettled} says that no command can explain a
    * change.
@@ -58,12 +77,11 @@ abstract class MeterFilter {
     if (stepJoules != 0 && joules != 0 && joules % stepJoules != 0) {
       reduceStep(joules);
     }
+    if (divisorJoules == 0 || divisorJoules >= MIN_OBSERVED_STEP_JOULES) {
+      observeStep(joules);
+    }
     hasOutput |= joules != 0;
-    // The error of a meter with steps must not vary with the reading.
-    int errorJoules =
-        stepJoules != 0
-            ? stepJoules + stepJoules / ERROR_DIVISOR
-            : Math.max(noiseJoules, Math.abs(joules) / ERROR_DIVISOR + MIN_ERROR_JOULES);
+    int errorJoules = computeErrorJoules(joules);
     minWatts = runMinWatts;
     maxWatts = runMaxWatts;
     boolean endsRun = runLength > 0 && !extendRun(joules, errorJoules);
@@ -82,6 +100,14 @@ abstract class MeterFilter {
     recordNoise(mayBeNoise ? joules - lastJoules : 0, errorJoules);
     lastJoules = joules;
     return endsRun;
+  }
+
+  /**
+   * Returns whether a ramp of {@code watts} in {@code seconds} would have ended the present run.
+   */
+  final boolean excludesRamp(long watts, long seconds) {
+    long length = Math.min(runLength, Short.MAX_VALUE);
+    return length * length * watts >= RAMP_RUN_FACTOR * seconds * computeErrorJoules(lastJoules);
   }
 
   /** Makes later bounds independent of the readings so far. */
@@ -133,9 +159,43 @@ abstract class MeterFilter {
     return runMinWatts <= runMaxWatts && runLength < Integer.MAX_VALUE;
   }
 
+  /** The error of a meter with steps must not vary with the reading. */
+  private int computeErrorJoules(int joules) {
+    return stepJoules != 0
+        ? stepJoules + stepJoules / ERROR_DIVISOR
+        : Math.max(noiseJoules, Math.abs(joules) / ERROR_DIVISOR + MIN_ERROR_JOULES);
+  }
+
+  /** Equal readings prove no step, since an exact meter gives them at a constant power. */
+  private void observeStep(int joules) {
+    if (joules != 0 && (divisorJoules == 0 || joules % divisorJoules != 0)) {
+      divisorJoules = computeDivisor(divisorJoules, joules);
+    }
+    if (joules == secondLastJoules
+        && Math.abs(joules - lastJoules) == divisorJoules
+        && divisorJoules > Math.max(stepJoules, MIN_OBSERVED_STEP_JOULES - 1)
+        && divisorJoules <= MAX_STEP_JOULES) {
+      stepJoules = divisorJoules;
+      noiseJoules = 0;
+      // The run restarts before the step, which may be a home's only one in a minute.
+      int errorJoules = computeErrorJoules(joules);
+      runLength = Math.max(1, equalCount);
+      runJoules = (long) runLength * joules;
+      runMinWatts = joules - Math.ceilDiv(errorJoules, runLength);
+      runMaxWatts = joules + Math.ceilDiv(errorJoules, runLength);
+      var _ = extendRun(lastJoules, errorJoules);
+    }
+    equalCount = lastJoules == secondLastJoules ? Math.min(equalCount + 1, Short.MAX_VALUE) : 1;
+    secondLastJoules = lastJoules;
+  }
+
+  private static int computeDivisor(int firstJoules, int secondJoules) {
+    return BigInteger.valueOf(firstJoules).gcd(BigInteger.valueOf(secondJoules)).intValue();
+  }
+
   private void reduceStep(int joules) {
     if (joules % MIN_STEP_JOULES == 0) {
-      stepJoules = BigInteger.valueOf(stepJoules).gcd(BigInteger.valueOf(joules)).intValue();
+      stepJoules = computeDivisor(stepJoules, joules);
     } else {
       stepJoules = 0;
       endRun();

@@ -10,6 +10,7 @@ final class OutputTotals {
   /** An ordinary gain that is less certain than this has no weight. */
   private static final int MAX_GAIN_ERROR = GAIN_SCALE / 20;
 
+  private long unmovedWatts;
   private long commandWatts;
   private long failedCommandWatts;
 
@@ -65,6 +66,9 @@ final class OutputTotals {
   }
 
   void addBattery(ResponseMonitor monitor) {
+    if (monitor.isIgnoringCommands() || monitor.hasUnmovedOutput()) {
+      unmovedWatts += getHomeWatts(monitor);
+    }
     if (monitor.isIgnoringCommands()) {
       failedCommandWatts += monitor.isHeld ? Math.abs((long) monitor.commandWatts) : 0;
       return;
@@ -106,6 +110,7 @@ final class OutputTotals {
         deliveredWatts,
         uninstructedWatts,
         homeWatts,
+        unmovedWatts,
         commandWatts,
         failedCommandWatts,
         new RegionOutput.Gain(weightWatts, weightedOutputWatts, weightedErrorWatts, measuredCount),

@@ -4,6 +4,8 @@ import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
 import static com.rubicell.dispatch.delivery.message.RegionOutput.MAX_ORDINARY_GAIN;
 import static com.rubicell.dispatch.delivery.message.RegionOutput.MIN_ORDINARY_GAIN;
 
+import com.rubicell.dispatch.fleet.OwnUseTable;
+
 /**
  * Predicts the output at which one battery will settle under its present command. The model is a
  * dead time and a gain, or an output that is fixed. A released battery's command is its home power.
@@ -45,6 +47,8 @@ final class ResponseMonitor extends FailureDetector {
 
   /** A limit is reported for this long after its last evidence, which ends with a release. */
   private static final int LIMIT_REPORT_SECONDS = 120;
+
+  private static final int NO_WATTS = Integer.MIN_VALUE;
 
   boolean isHeld;
   int commandWatts;
@@ -93,6 +97,15 @@ final class ResponseMonitor extends FailureDetector {
 
   /** Whether the range is only a guess at the commands that another gateway has sent. */
   private boolean hasArrivalRange;
+
+  /** The journaled own use, until the output of a battery that has arrived is near it. */
+  private int arrivalHomeWatts = OwnUseTable.UNKNOWN;
+
+  /** When the battery was last released before its present setpoints. */
+  private long holdSecond;
+
+  /** The output that did not follow a setpoint, until it moves. */
+  private int unmovedWatts = NO_WATTS;
 
   private byte motion = Motion.FOLLOWING;
 
@@ -143,8 +156,12 @@ final class ResponseMonitor extends FailureDetector {
     changeCommand(command, lastSecond + 1 + delaySeconds);
   }
 
-  /** Notes that the battery may still be responding to a setpoint from another gateway. */
-  void recordArrival() {
+  /**
+   * Notes that the battery may still be responding to a setpoint from another gateway. {@code
+   * ownUse} is its value in the {@link OwnUseTable}.
+   */
+  void recordArrival(int ownUse) {
+    arrivalHomeWatts = ownUse;
     hasArrivalRange = true;
   }
 
@@ -160,6 +177,7 @@ final class ResponseMonitor extends FailureDetector {
       long shiftSeconds = second < lastSecond || isFirst ? second - lastSecond - 1 : 0;
       rangeSecond += shiftSeconds;
       changeSecond += shiftSeconds;
+      holdSecond += shiftSeconds;
       stepSecond += shiftSeconds;
       firstChangeSecond += shiftSeconds;
     }
@@ -187,11 +205,20 @@ final class ResponseMonitor extends FailureDetector {
     } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
       updateMotion(endsRun);
     }
+    if (unmovedWatts != NO_WATTS
+        && excludesWatts(unmovedWatts, computeMinStepWatts(unmovedWatts))) {
+      unmovedWatts = NO_WATTS;
+    }
+    if (arrivalHomeWatts != OwnUseTable.UNKNOWN
+        && isPrecise()
+        && !excludesWatts(arrivalHomeWatts, computeMinStepWatts(arrivalHomeWatts))) {
+      arrivalHomeWatts = OwnUseTable.UNKNOWN;
+    }
     if (hasArrivalRange && isSettled()) {
       maxCommandWatts += MIN_WATTS;
       startRange(second - (isHeld ? 0 : USUAL_RESPONSE_SECONDS / 2));
     }
-    countFailure(joules, previousJoules, command, motion != Motion.FOLLOWING);
+    countFailure(joules, previousJoules, command, motion != Motion.FOLLOWING, responseSeconds);
     wasSettled = isSettled();
     if (motion == Motion.FOLLOWING && !wasSettled) {
       narrowRange(previousJoules);
@@ -220,6 +247,11 @@ final class ResponseMonitor extends FailureDetector {
   /** Returns whether the battery has failed, so that its output is no response to a command. */
   boolean isIgnoringCommands() {
     return (isHeld && commandWatts != 0) ? hasFailed() : ignoresCommands;
+  }
+
+  /** Returns whether the output has not moved since the battery ignored an earlier setpoint. */
+  boolean hasUnmovedOutput() {
+    return unmovedWatts != NO_WATTS;
   }
 
   /** Returns whether the battery has finished its response to its command. */
@@ -272,7 +304,12 @@ final class ResponseMonitor extends FailureDetector {
    * Returns whether the battery has been asked to respond lately, and so shows how fast that is.
    */
   boolean isWitness() {
-    return isHeld || lastSecond - changeSecond < MAX_RESPONSE_SECONDS || motion != Motion.FOLLOWING;
+    if (motion != Motion.FOLLOWING) {
+      return true;
+    }
+    // A release may end the wait for a response, without showing any.
+    boolean hasNotMoved = isStepIsolated && !isResponseMeasured;
+    return isHeld || (lastSecond - changeSecond < MAX_RESPONSE_SECONDS && !hasNotMoved);
   }
 
   int getSteadyWatts() {
@@ -321,6 +358,12 @@ final class ResponseMonitor extends FailureDetector {
     int watts = isHeld ? command : isStandby(homeWatts) ? 0 : homeWatts;
     if (watts == commandWatts && isHeld == wasHeld) {
       return;
+    }
+    if (!wasHeld) {
+      holdSecond = second;
+    } else if (second - holdSecond >= USUAL_RESPONSE_SECONDS
+        && excludesWatts(commandWatts, getMinStepWatts())) {
+      unmovedWatts = getSteadyWatts();
     }
     int previousWatts = commandWatts;
     commandWatts = watts;
@@ -388,7 +431,11 @@ final class ResponseMonitor extends FailureDetector {
 
   /** A smaller difference between a command and the output may be an ordinary loss. */
   private long getMinStepWatts() {
-    return Math.max(2 * MIN_WATTS, Math.abs((long) commandWatts) / 8);
+    return computeMinStepWatts(commandWatts);
+  }
+
+  private static long computeMinStepWatts(int watts) {
+    return Math.max(2 * MIN_WATTS, Math.abs((long) watts) / 8);
   }
 
   private void updateMotion(boolean endsRun) {
@@ -447,8 +494,11 @@ final class ResponseMonitor extends FailureDetector {
     boolean isNearRange =
         Math.max((long) maxCommandWatts - outputWatts, (long) outputWatts - minCommandWatts)
             < getMinStepWatts();
+    // An output that has not yet followed a setpoint, or still follows one, says nothing of a home.
+    boolean isResponsePending =
+        isStepIsolated ? !isNearRange : hasArrivalRange && arrivalHomeWatts != OwnUseTable.UNKNOWN;
     int waitSeconds =
-        !isResponseMeasured && (mayServeHome || isNearRange)
+        !isResponseMeasured && (mayServeHome ? !isResponsePending : isNearRange)
             ? USUAL_RESPONSE_SECONDS
             : responseSeconds;
     // A command that has lasted half of that time will soon be the whole range.
@@ -459,7 +509,11 @@ final class ResponseMonitor extends FailureDetector {
     if (elapsedSeconds < waitSeconds) {
       return;
     }
-    if (elapsedSeconds < responseSeconds + MAX_RESPONSE_SECONDS && isRamping(previousJoules)) {
+    // Noise must not pass for a ramp for ever, and it does not always approach the command.
+    boolean isApproaching =
+        Math.abs((long) lastJoules - commandWatts) < Math.abs((long) previousJoules - commandWatts);
+    if ((isApproaching || elapsedSeconds < responseSeconds + MAX_RESPONSE_SECONDS)
+        && isRamping(previousJoules)) {
       return;
     }
     isStepIsolated = false;
@@ -473,6 +527,18 @@ final class ResponseMonitor extends FailureDetector {
 
   /** Returns whether the output may still be on its way from a command before the next range. */
   private boolean isRamping(int previousJoules) {
+    // An output between two commands has settled once the run rules out a ramp up to it.
+    int watts = getMiddleWatts();
+    long marginWatts = getMinStepWatts() / 2;
+    boolean isBelow = watts > minCommandWatts && watts < nextMinWatts - marginWatts;
+    boolean isAbove = watts < maxCommandWatts && watts > nextMaxWatts + marginWatts;
+    if ((isBelow || isAbove)
+        && hasOutput
+        && !excludesRamp(
+            Math.abs((long) watts - (isBelow ? minCommandWatts : maxCommandWatts)),
+            Math.max(1, lastSecond - rangeSecond - runLength / 2))) {
+      return true;
+    }
     if (stepJoules != 0 && hasOutput) {
       return runLength < STEP_METER_RUN_LENGTH;
     }
@@ -518,8 +584,12 @@ final class ResponseMonitor extends FailureDetector {
     return Math.clamp(GAIN_SCALE * watts / setpointWatts, -UNBOUNDED_GAIN, UNBOUNDED_GAIN);
   }
 
+  private boolean isPrecise() {
+    return stepJoules == 0 || runLength >= STEP_METER_RUN_LENGTH;
+  }
+
   private void updateHome() {
-    boolean isPrecise = stepJoules == 0 || runLength >= STEP_METER_RUN_LENGTH;
+    boolean isPrecise = isPrecise();
     if (isPrecise && stepJoules != 0) {
       homeWatts = getMiddleWatts();
     } else if (hasHomePower) {

@@ -3,6 +3,7 @@ package com.rubicell.gateway.delivery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
@@ -75,7 +76,8 @@ class SessionExaminerTest {
             BatteryEnrolment.NOT_RETIRED,
             false,
             "",
-            List.of());
+            List.of(),
+            OwnUseTable.UNKNOWN);
     var session =
         new BatterySession(enrolment, offset, region, new WriteGroup(0), new ConnectionWindow());
     region.addSession(session);

@@ -11,10 +11,10 @@ public final class OwnUseSums {
   private int heldCount;
   private int unknownMeasuredCount;
 
-  /** All batteries start as unmetered. {@code table} must never be modified. */
+  /** All batteries start as absent. {@code table} must never be modified. */
   OwnUseSums(OwnUseTable table) {
     this.table = table;
-    wattsByState[OwnUseState.UNMETERED] = table.sumWatts();
+    wattsByState[OwnUseState.ABSENT] = table.sumWatts();
   }
 
   OwnUseSums copy() {
@@ -32,6 +32,11 @@ public final class OwnUseSums {
 
   public long getWatts(byte state) {
     return wattsByState[state];
+  }
+
+  /** Returns the own use of the batteries that have no recent reading and no known setpoint. */
+  public long sumMissingWatts() {
+    return wattsByState[OwnUseState.ABSENT] + wattsByState[OwnUseState.UNMETERED];
   }
 
   int countHeld() {

@@ -31,6 +31,6 @@ public record RegionTelemetry(
    * of the enrolled ones that do not report.
    */
   public long sumUninstructedWatts() {
-    return output.uninstructedWatts() + ownUse.getWatts(OwnUseState.UNMETERED);
+    return output.uninstructedWatts() + ownUse.sumMissingWatts();
   }
 }

@@ -82,7 +82,7 @@ final class TelemetryMerger {
       for (int offset : offsets) {
         steadyCounts[offset] += (short) sign;
         if (steadyCounts[offset] == 0) {
-          setSteadyState(offset, OwnUseState.UNMETERED);
+          setSteadyState(offset, OwnUseState.ABSENT);
         }
       }
     }
@@ -97,7 +97,7 @@ final class TelemetryMerger {
     void replaceOwnUse(OwnUseTable table) {
       ownUse = new OwnUseSums(table);
       for (int offset = 0; offset < steadyStates.length; offset++) {
-        ownUse.changeState(offset, OwnUseState.UNMETERED, steadyStates[offset]);
+        ownUse.changeState(offset, OwnUseState.ABSENT, steadyStates[offset]);
       }
     }
 
@@ -216,7 +216,7 @@ final class TelemetryMerger {
               batteryCount--;
             }
           } else {
-            ownUse.changeState(offset, OwnUseState.UNMETERED, recent.states()[row]);
+            ownUse.changeState(offset, OwnUseState.ABSENT, recent.states()[row]);
           }
           countedOffsets.set(offset);
         }

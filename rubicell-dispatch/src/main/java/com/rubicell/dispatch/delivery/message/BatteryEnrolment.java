@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.message;
 
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.metering.ReadingEnrolment;
 import com.rubicell.protocol.Since;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param isRetirementPending whether that retirement has yet to take effect
  * @param hubId the hub that may serve the battery; empty if there is none
  * @param formerRatings newest first
+ * @param ownUse the battery's value in its {@link OwnUseTable} at the time of the lookup
  */
 public record BatteryEnrolment(
     int batteryIndex,
@@ -27,7 +29,8 @@ public record BatteryEnrolment(
     long retirementSecond,
     @Since(3) boolean isRetirementPending,
     String hubId,
-    List<FormerRating> formerRatings)
+    List<FormerRating> formerRatings,
+    @Since(7) int ownUse)
     implements ReadingEnrolment {
   public static final long NOT_RETIRED = Long.MAX_VALUE;
 

@@ -6,8 +6,8 @@ package com.rubicell.dispatch.delivery.message;
  */
 public final class OwnUseState {
 
-  /** The battery has no recent reading, and no setpoint from this gateway. */
-  public static final byte UNMETERED = 0;
+  /** No gateway reports the battery. */
+  public static final byte ABSENT = 0;
 
   /** It follows a setpoint. */
   public static final byte HELD = 1;
@@ -18,7 +18,10 @@ public final class OwnUseState {
   /** It is released, and {@link RegionOutput#sumReleasedWatts} includes its output. */
   public static final byte MEASURED = 3;
 
-  public static final int COUNT = 4;
+  /** It is released, and sends statuses but no live readings. */
+  public static final byte UNMETERED = 4;
+
+  public static final int COUNT = 5;
 
   private OwnUseState() {}
 }

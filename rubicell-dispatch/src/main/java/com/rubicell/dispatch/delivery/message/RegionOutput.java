@@ -9,6 +9,7 @@ package com.rubicell.dispatch.delivery.message;
  * @param uninstructedWatts the output of those whose reading names none
  * @param homeWatts the own use of the {@link OwnUseState#MEASURED} ones, and the output of failed
  *     ones
+ * @param unmovedWatts the part of {@code homeWatts} that has not moved since it ignored a setpoint
  * @param commandWatts the setpoints of those that have a recent reading and have not failed
  * @param failedCommandWatts the magnitudes of the setpoints that failed ones still have
  * @param scaled those whose output is in proportion to their setpoint, with an extraordinary gain
@@ -21,6 +22,7 @@ public record RegionOutput(
     long deliveredWatts,
     long uninstructedWatts,
     long homeWatts,
+    long unmovedWatts,
     long commandWatts,
     long failedCommandWatts,
     Gain gain,
@@ -84,7 +86,7 @@ public record RegionOutput(
   public static RegionOutput ofPowers(long deliveredWatts, long uninstructedWatts, long homeWatts) {
     Deviation none = Deviation.ZERO;
     return new RegionOutput(
-        deliveredWatts, uninstructedWatts, homeWatts, 0, 0, Gain.ZERO, none, none, none, 0);
+        deliveredWatts, uninstructedWatts, homeWatts, 0, 0, 0, Gain.ZERO, none, none, none, 0);
   }
 
   /** Returns the fixed batteries, with the late ones if enough others are on time. */
@@ -95,6 +97,11 @@ public record RegionOutput(
   /** Returns the output that no setpoint asks for. */
   public long sumReleasedWatts() {
     return homeWatts + sumUnresponsive().stuckWatts();
+  }
+
+  /** Returns the part of that output which ignores setpoints. */
+  public long sumUnmovedWatts() {
+    return unmovedWatts + sumUnresponsive().stuckWatts();
   }
 
   public RegionOutput add(RegionOutput other) {
@@ -110,6 +117,7 @@ public record RegionOutput(
         deliveredWatts + sign * other.deliveredWatts,
         uninstructedWatts + sign * other.uninstructedWatts,
         homeWatts + sign * other.homeWatts,
+        unmovedWatts + sign * other.unmovedWatts,
         commandWatts + sign * other.commandWatts,
         failedCommandWatts + sign * other.failedCommandWatts,
         gain.add(other.gain, sign),

@@ -1,5 +1,7 @@
 # Homes in the split
 
+[own-use.md](own-use.md) has since replaced the regional mean by a journaled value for each battery.
+
 ## Problem
 
 A released battery serves its home, so a region's output is its setpoints plus `released_w`. Taking a battery removes its home from that term. The loop learned this only

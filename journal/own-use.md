@@ -1,0 +1,57 @@
+# A home's own use belongs to its battery
+
+## Problem
+
+Four parts each estimated what homes draw: the baseline meter, the control loop with one mean for a region in the leader's memory, each gateway for its own batteries, and the
+projection. Each went wrong when the set of batteries, a gateway or the leader changed. After a rolling restart, a level of -5 kW gave +33 kW. `HomeEstimate` had
+gathered three thresholds and a 45 s window to guess which homes were missing, and took a move for an outage.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Restore the mean from the last split's terms | Not built. It repairs one failover, but knows nothing of moves, outages or unequal homes |
+| Journal the mean | Not built, for the same reason |
+| Each gateway gets the journaled values, and sums them for the batteries that it cannot measure | Not built. Nobody would sum the batteries of a lost gateway |
+| A value for each battery, and the split still counts held batteries times the mean | Built first. In `HomesTest.followsAChangeOfTheHomes`, a rotation was 750 W off at 8,000 W, because the three homes that it released were not the mean |
+| **A value for each battery, which the leader's sums and the split both read** | Chosen |
+
+Entry type 104 lists changed values in two packed columns, and `OwnUseTable` keeps them by region offset. Each gateway says for each battery whether its sums hold that
+battery's own use (`OwnUseState`). `TelemetryMerger` keeps the journaled values summed by that state, so the baseline, the loop and the reported error each add what the live sums lack.
+A split subtracts the values of the batteries that it holds, and `HomeEstimate` is gone.
+
+## Cost at 2,000,000 batteries
+
+A program called the production classes for 330 regions of 6,061 batteries behind 168 gateways. These are thread CPU times, as the range of five rounds after three of warm-up,
+on a saturated machine. No cluster of that size has run with this change.
+
+| Work | Thread | Time | How often |
+|---|---|---|---|
+| Apply 20,000 values | Node, on every replica | 0.5 to 1.0 ms | At most once a second |
+| Copy every region's table for the worker | Leader's node | 1.1 to 4.5 ms | Only changed regions: about a tenth a second at the full rate, and all at an election |
+| Sum the held 80% of every region | Leader's node | 2.3 to 2.5 ms | Once or twice a second |
+| Sum every copied table by state | Worker | 9.2 to 9.8 ms | As the copies |
+| Take 200,000 reported values | Worker | 13 to 21 ms | 67,000 a second, plus the large changes |
+| Take 200,000 changes between held and released | Worker | 44 to 70 ms | As often as splits change batteries |
+| Encode 20,000 values | Worker | 1.4 to 6.0 ms | At most once a second |
+
+20,000 random values of up to 3 kW take 43 KB, so the journal grows by at most about 3.7 GB a day. A snapshot grows by 4 bytes a battery. A split with unequal homes
+may need up to two more drafts, and every draft one sum of its held batteries; that was not timed.
+
+## Details that decided the result
+
+- **The split says which batteries are held,** and not the gateways, whose view is 1 to 2 s old. The output with no battery held is the same in both views, so no delay has to be guessed.
+- **The sums carry the copy of the table that they were computed from.** With the applied table instead, a value that had just changed would be added and subtracted with different results.
+- **An offline home counts for as long as it is enrolled.** The loop had dropped it after 45 s. Settlement assumes the same value, so an exact fleet is charged nothing.
+- **A held battery's last value is sent at once.** It does not change again, and would otherwise arrive up to 30 s later and cause a re-split.
+- **A new leader starts from the journaled term** until a gateway reports, which saves a re-split of every region at each failover.
+
+## Wrong guesses
+
+- That gateways need no journaled value at all. With a dead time of 18 s, a battery that arrives still shows another gateway's setpoint, and only that value tells it from a home.
+- That a stuck inverter is always seen not to move. One whose output changed once just after it connected had "responded", so the evidence is now an output that is far from its setpoint.
+
+## Left open
+
+A new level does not offset the batteries of a lost gateway, which keep their former power until their leases end. The leader would need the last setpoint that each of them got,
+and a re-split at each return. `OwnUseTest.offsetsTheBatteriesOfALostGatewayUnderANewLevel` shows it. It was not attempted, for lack of time.

@@ -12,6 +12,7 @@ import java.util.Optional;
  * An OpenADR event with its times resolved.
  *
  * @param intervals one cycle, before repetition or truncation
+ * @param isFrozen whether what was submitted for it stays, and nothing more is
  * @param end the time until which the intervals repeat, or at which they are truncated
  */
 record Event(
@@ -21,7 +22,8 @@ record Event(
     Instant createdAt,
     List<Interval> intervals,
     Instant end,
-    List<Model.ReportDescriptor> reportDescriptors) {
+    List<Model.ReportDescriptor> reportDescriptors,
+    boolean isFrozen) {
   static final String SETPOINT = "DISPATCH_SETPOINT";
   static final String EXPORT_LIMIT = "EXPORT_CAPACITY_LIMIT";
   static final String IMPORT_LIMIT = "IMPORT_CAPACITY_LIMIT";
@@ -43,6 +45,10 @@ record Event(
 
   /** An interval, whose values of one payload type divide it equally. */
   record Interval(int id, TimeRange range, Map<String, List<Long>> wattsByType) {}
+
+  Event freeze() {
+    return new Event(id, programId, priority, createdAt, intervals, end, reportDescriptors, true);
+  }
 
   static Optional<Instant> findLastEnd(List<Interval> intervals) {
     return intervals.stream().map(interval -> interval.range.end()).max(Comparator.naturalOrder());
@@ -102,7 +108,7 @@ record Event(
       return;
     }
     if (!payloadType.equals(SETPOINT)) {
-      segments.add(new Segment(id, programId, range, range, watts, LEAD_TIME));
+      segments.add(new Segment(id, programId, range, range, watts, LEAD_TIME, isFrozen));
       return;
     }
     boolean isUnbounded = range.end().equals(TimeRange.UNBOUNDED_END);
@@ -113,7 +119,9 @@ record Event(
         start.isBefore(range.intersect(window).end());
         start = start.plus(step)) {
       TimeRange block = new TimeRange(start, start.plus(step)).intersect(range);
-      segments.add(new Segment(id, programId, block, block, watts, isUnbounded ? step : LEAD_TIME));
+      segments.add(
+          new Segment(
+              id, programId, block, block, watts, isUnbounded ? step : LEAD_TIME, isFrozen));
     }
   }
 }

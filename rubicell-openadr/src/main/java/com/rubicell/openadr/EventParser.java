@@ -58,9 +58,8 @@ record EventParser(
       var defaults =
           Objects.requireNonNullElse(message.intervalPeriod(), Model.IntervalPeriod.EMPTY);
       boolean isCancelled =
-          isImmediate(defaults.start())
-              && !defaults.duration().isEmpty()
-              && isZero(defaults.duration());
+          isCancellation(defaults.start(), defaults.duration())
+              || isCancellation(defaults.start(), message.duration());
       List<Event.Interval> intervals = isCancelled ? List.of() : parseIntervals(message, defaults);
       var event =
           new Event(
@@ -72,7 +71,8 @@ record EventParser(
               isZero(message.duration()) || intervals.isEmpty()
                   ? Event.findLastEnd(intervals).orElse(createdAt)
                   : addDuration(intervals.getFirst().range().start(), message.duration()),
-              isCancelled ? List.of() : message.reportDescriptors());
+              isCancelled ? List.of() : message.reportDescriptors(),
+              /* isFrozen= */ false);
       for (String payloadType : payloadTypes) {
         var _ = event.listSegments(payloadType, now);
       }
@@ -88,6 +88,9 @@ record EventParser(
     Instant previousEnd = null;
     for (Model.Interval element : message.intervals()) {
       var period = Objects.requireNonNullElse(element.intervalPeriod(), Model.IntervalPeriod.EMPTY);
+      if (isCancellation(period.start(), period.duration())) {
+        continue;
+      }
       boolean hasOwnStart = !period.start().isEmpty() && !isImmediate(period.start());
       String startText = (hasOwnStart || defaults.start().isEmpty() ? period : defaults).start();
       String durationText = (isZero(period.duration()) ? defaults : period).duration();
@@ -207,6 +210,10 @@ record EventParser(
   /** A server may write the default of an absent duration, which the User Guide spells P0S. */
   private static boolean isZero(String duration) {
     return duration.isEmpty() || ZERO_DURATION.matcher(duration).matches();
+  }
+
+  private static boolean isCancellation(String start, String duration) {
+    return isImmediate(start) && !duration.isEmpty() && isZero(duration);
   }
 
   private static boolean isImmediate(String start) {

@@ -68,7 +68,6 @@ final class Reporter {
     String name =
         "refusal-"
             + Ids.computeHash(
-                refusal.eventId(),
                 target.name(),
                 refusal
                     .range()
@@ -138,7 +137,6 @@ final class Reporter {
         type.toLowerCase(Locale.ROOT)
             + "-"
             + Ids.computeHash(
-                eventId,
                 target.name(),
                 request.isAggregate(),
                 request.isHistorical(),
@@ -213,7 +211,7 @@ final class Reporter {
   }
 
   private void postReport(Model.Report report) throws IOException, InterruptedException {
-    if (findSentReport(report.eventID(), report.reportName()).isEmpty()) {
+    if (findSentReport(report.eventID(), getName(report)).isEmpty()) {
       writeReport("POST", "/reports", report);
     }
   }
@@ -247,15 +245,15 @@ final class Reporter {
             .listObjects("/reports", Map.of("eventID", eventId, "clientName", clientName))
             .stream()
             .map(json -> Model.bind(json, Model.Report.class))
-            .filter(report -> report.reportName().matches("[a-z_]+-[0-9a-f]{24}"))
+            .filter(report -> report.reportName().matches("[a-z_]+-[0-9a-f]{24}(-[0-9a-f]{24})?"))
             .sorted(
                 Comparator.comparing(Model.Report::createdDateTime).thenComparing(Model.Report::id))
             .toList();
     Map<String, SentReport> oldReports = sentReportsByEventId.getOrDefault(eventId, Map.of());
     Map<String, SentReport> reportsByName = new HashMap<>();
     for (Model.Report report : reports) {
-      SentReport sent = oldReports.getOrDefault(report.reportName(), new SentReport(report));
-      if (reportsByName.putIfAbsent(report.reportName(), sent) == null) {
+      SentReport sent = oldReports.getOrDefault(getName(report), new SentReport(report));
+      if (reportsByName.putIfAbsent(getName(report), sent) == null) {
         sent.report = report;
       } else {
         server.send("DELETE", VtnClient.getObjectPath("/reports", report.id()), null);
@@ -264,12 +262,20 @@ final class Reporter {
     sentReportsByEventId.put(eventId, reportsByName);
   }
 
+  /** Returns the part of the name that identifies a report within its event. */
+  private static String getName(Model.Report report) {
+    return report.reportName().replaceFirst("(-[0-9a-f]{24})-.*", "$1");
+  }
+
   private Model.Report createReport(
       String eventId,
       String name,
       List<Model.PayloadDescriptor> descriptors,
       Model.Resource resource) {
-    return new Model.Report("", "", eventId, clientName, name, descriptors, List.of(resource));
+    // Some servers require a name that is unique among all events.
+    String uniqueName = name + "-" + Ids.computeHash(eventId);
+    return new Model.Report(
+        "", "", eventId, clientName, uniqueName, descriptors, List.of(resource));
   }
 
   private static Model.PayloadDescriptor createDescriptor(

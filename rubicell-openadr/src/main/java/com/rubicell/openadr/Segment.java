@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param source the whole time of the value in its event, of which {@code range} is a part
  * @param watts export for a setpoint, and a magnitude for a limit
  * @param leadTime how long before its start the segment is submitted
+ * @param isFrozen see {@link Event}
  */
 record Segment(
     String eventId,
@@ -24,7 +25,8 @@ record Segment(
     TimeRange source,
     TimeRange range,
     long watts,
-    Duration leadTime) {
+    Duration leadTime,
+    boolean isFrozen) {
   /** Returns what remains of the events' values where the one that ranks first prevails. */
   static List<Segment> computeEffectiveSchedule(
       List<Event> events, String payloadType, Instant now) {
@@ -43,7 +45,7 @@ record Segment(
   }
 
   Segment withRange(TimeRange newRange) {
-    return new Segment(eventId, programId, source, newRange, watts, leadTime);
+    return new Segment(eventId, programId, source, newRange, watts, leadTime, isFrozen);
   }
 
   OperatorInstruction createInstruction(
@@ -60,6 +62,8 @@ record Segment(
 
   /** Returns whether to submit this now. One that ends within 2 s is within the clocks' error. */
   boolean isDue(Instant now) {
-    return range.start().isBefore(now.plus(leadTime)) && range.end().isAfter(now.plusSeconds(2));
+    return !isFrozen
+        && range.start().isBefore(now.plus(leadTime))
+        && range.end().isAfter(now.plusSeconds(2));
   }
 }

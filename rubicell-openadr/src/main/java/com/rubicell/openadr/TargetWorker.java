@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -150,7 +151,7 @@ final class TargetWorker {
   }
 
   private List<Event> fetchEvents() throws IOException, InterruptedException {
-    Map<String, Model.Program> programById = new HashMap<>();
+    Map<String, Optional<Model.Program>> programById = new HashMap<>();
     List<Event> parsedEvents = new ArrayList<>();
     List<Refusal> refusals = new ArrayList<>();
     Set<String> ids = new HashSet<>();
@@ -162,6 +163,14 @@ final class TargetWorker {
         ids.add(id);
         try {
           parsedEvents.add(parseEvent(header, Model.bind(json, Model.Event.class), programById));
+          if (parsedEvents.getLast().isFrozen()) {
+            refusals.add(
+                new Refusal(
+                    id,
+                    Optional.empty(),
+                    "unknown_units",
+                    "the event names no units, and its program cannot be read"));
+          }
         } catch (IllegalArgumentException e) {
           refusals.add(
               new Refusal(id, Optional.empty(), "invalid", String.valueOf(e.getMessage())));
@@ -175,34 +184,41 @@ final class TargetWorker {
   }
 
   private Event parseEvent(
-      Model.EventHeader header, Model.Event message, Map<String, Model.Program> programById)
+      Model.EventHeader header,
+      Model.Event message,
+      Map<String, Optional<Model.Program>> programById)
       throws IOException, InterruptedException {
-    String programId = header.programID();
-    if (EventParser.needsProgram(message, target.listPayloadTypes())
-        && !programById.containsKey(programId)) {
-      programById.put(programId, fetchProgram(programId));
+    Optional<Model.Program> program = Optional.of(new Model.Program(List.of()));
+    if (EventParser.needsProgram(message, target.listPayloadTypes())) {
+      if (!programById.containsKey(header.programID())) {
+        programById.put(header.programID(), fetchProgram(header.programID()));
+      }
+      program = Objects.requireNonNull(programById.get(header.programID()));
     }
     Set<String> otherPayloadTypes =
         configuration.targets().stream()
             .filter(other -> header.targets().contains(other.name()))
             .flatMap(other -> other.listPayloadTypes().stream())
             .collect(Collectors.toSet());
-    Model.Program program = programById.getOrDefault(programId, new Model.Program(List.of()));
-    return new EventParser(
-            target.listPayloadTypes(), otherPayloadTypes, program.payloadDescriptors())
-        .parseEvent(message, Instant.now());
+    Event event =
+        new EventParser(
+                target.listPayloadTypes(),
+                otherPayloadTypes,
+                program.map(Model.Program::payloadDescriptors).orElse(List.of()))
+            .parseEvent(message, Instant.now());
+    return program.isPresent() ? event : event.freeze();
   }
 
-  private Model.Program fetchProgram(String id) throws IOException, InterruptedException {
+  /** Returns empty if the server does not show the program to this client. */
+  private Optional<Model.Program> fetchProgram(String id) throws IOException, InterruptedException {
     try {
-      return Model.bind(
-          server.send("GET", VtnClient.getObjectPath("/programs", id), null), Model.Program.class);
+      JsonNode json = server.send("GET", VtnClient.getObjectPath("/programs", id), null);
+      return Optional.of(Model.bind(json, Model.Program.class));
     } catch (VtnClient.RejectionException e) {
       if (e.getStatus() != 403 && e.getStatus() != 404) {
         throw e;
       }
-      throw new IllegalArgumentException(
-          "the event names no units, and its program cannot be read: HTTP " + e.getStatus(), e);
+      return Optional.empty();
     }
   }
 }

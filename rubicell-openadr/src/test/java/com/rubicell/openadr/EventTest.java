@@ -77,6 +77,14 @@ class EventTest {
   @Test
   void readsAnImmediateZeroDurationAsACancellation() throws Exception {
     assertEquals(List.of(), formatSchedule(NOW, parseEvent("e", "", "0001-01-01", "PT0S", "[-1]")));
+    assertEquals(
+        List.of(),
+        formatSchedule(NOW, parseEvent("e", "'duration': 'PT0S',", "0001-01-01", "PT1H", "[-1]")));
+    String defaults = "'intervalPeriod': {'start': '" + START + "', 'duration': 'PT1H'},";
+    assertEquals(
+        List.of(),
+        formatSchedule(
+            NOW, parseEvent(PARSER, defaults + formatIntervals("0001-01-01", "PT0S", SETPOINT))));
   }
 
   @Test

@@ -95,6 +95,10 @@ public final class TestVtn implements AutoCloseable {
     storeObject("programs", id, (ObjectNode) MAPPER.readTree(json.replace('\'', '"')));
   }
 
+  public synchronized void deleteProgram(String id) {
+    getCollection("programs").remove(id);
+  }
+
   public synchronized void deleteEvent(String id) {
     notifySubscribers(Objects.requireNonNull(getCollection("events").remove(id)));
   }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.http.HttpHeaders;
 import java.nio.file.Files;
@@ -98,6 +99,14 @@ class VtnClientTest {
               .distinct()
               .count());
       assertThrows(IOException.class, reporter::requireNoRejection);
+
+      // Format version 6 wrote names without their last part.
+      for (ObjectNode report : server.listObjects("reports")) {
+        report.put("reportName", report.get("reportName").asText().replaceFirst("-\\w+$", ""));
+      }
+      new Reporter(client, null, "fleet", target)
+          .sendRefusal(new Refusal("b", Optional.empty(), "invalid", "the same detail"));
+      assertEquals(2, server.listObjects("reports").size());
     }
   }
 

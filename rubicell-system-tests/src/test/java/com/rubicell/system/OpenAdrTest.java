@@ -268,6 +268,30 @@ class OpenAdrTest {
     putEvent("percent", "elm", "'programID': 'q'", start, 600, "IMPORT_CAPACITY_LIMIT", "60");
 
     assertTrue(waitForReport("percent").findValue("values").toString().contains("PERCENT"));
+    server.deleteEvent("percent");
+  }
+
+  @Test
+  void keepsALimitButAddsNoneWhileItsProgramCannotBeRead() throws Exception {
+    server.putProgram("q", "{'programName': 'limits'}");
+    Instant start = Instant.now().plusSeconds(7200).truncatedTo(ChronoUnit.SECONDS);
+    putEvent("kept", "elm", "'programID': 'q'", start, 600, "EXPORT_CAPACITY_LIMIT", "7");
+    waitForExportLimits(7000);
+
+    server.deleteProgram("q");
+    putEvent(
+        "new",
+        "elm",
+        "'programID': 'q'",
+        start.plusSeconds(600),
+        600,
+        "EXPORT_CAPACITY_LIMIT",
+        "8");
+
+    assertEquals("unknown_units", waitForReport("new").findValue("values").get(0).asText());
+    waitForExportLimits(7000);
+    List.of("kept", "new").forEach(server::deleteEvent);
+    waitForExportLimits();
   }
 
   private static void startAdapter(String keys) throws IOException {

@@ -9,8 +9,12 @@ import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +83,48 @@ class TelemetrySampleTest {
     cluster.runForMillis(5_000);
     north = awaitSample().regions().getFirst();
     assertEquals(List.of(0, 10), List.of(north.reportingCount(), north.batteryCount()));
+  }
+
+  @Test
+  void givesAnApiNodeTheSamplesThatItMissed() {
+    List<TelemetrySample> samples = Stream.generate(this::awaitSample).limit(5).toList();
+
+    lastSecond = samples.getFirst().getSecond();
+
+    assertEquals(samples.subList(1, 5), Stream.generate(this::awaitSample).limit(4).toList());
+  }
+
+  @Test
+  void namesAnInstructionThatWasAppendedBeforeTheSample() {
+    awaitSample();
+    var sample = new CompletableFuture<TelemetrySample>();
+    cluster.client.sendQuery(
+        new DispatchRequest.AwaitTelemetry(lastSecond),
+        TelemetrySample.class,
+        reply -> sample.complete(reply.orElseThrow()));
+    cluster.runForMillis(900 - cluster.simulation.getTimeMillis() % 1000);
+    Duration latency = Duration.ofMillis(200);
+    cluster.getReplicas().forEach(replica -> replica.disk().setLatency(latency, latency));
+
+    var _ =
+        cluster.startSubmission(cluster.createRequest("next", 9_000, "north"), Optional.empty());
+
+    assertEquals(9_000, cluster.awaitResult(sample).regions().getFirst().instructedWatts());
+  }
+
+  @Test
+  void hasNoTotalOfReadingsFromBeforeAPauseOfAllNodes() {
+    awaitSample();
+    cluster.client.sendQuery(
+        new DispatchRequest.AwaitTelemetry(lastSecond), TelemetrySample.class, _ -> {});
+    cluster.runForMillis(100);
+    inverters.forEach(inverter -> inverter.sendsReadings = false);
+    cluster.getReplicas().forEach(replica -> replica.environment().pause());
+    cluster.runForMillis(9_000);
+    cluster.getReplicas().forEach(replica -> replica.environment().resume());
+    cluster.runForMillis(50);
+
+    assertEquals(0, awaitSample().regions().getFirst().reportingCount());
   }
 
   private TelemetrySample awaitSample() {

@@ -140,7 +140,7 @@ public final class LeaderLog {
   }
 
   /** Runs {@code task} once entry {@code index} is applied, which may be now. */
-  void awaitApplied(long index, Runnable task) {
+  public void awaitApplied(long index, Runnable task) {
     if (index <= appliedIndex) {
       runWhileLeading(task);
     } else {

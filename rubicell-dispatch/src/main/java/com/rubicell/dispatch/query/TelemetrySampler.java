@@ -13,7 +13,9 @@ import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
 import com.rubicell.dispatch.schedule.Schedule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -26,10 +28,17 @@ final class TelemetrySampler {
 
   private static final long POLL_NANOS = 20_000_000;
 
+  /** Api nodes keep as many, and one that was paused or cut off fetches those that it missed. */
+  private static final int RETAINED_SAMPLE_COUNT = 600;
+
+  /** Gateways drop older readings, so only sums from before a pause have such a mean age. */
+  private static final long MAX_MEAN_AGE_MILLIS = 6_000;
+
   private final LeaderLog log;
   private final DispatchState state;
   private final DeliveryCoordinator delivery;
   private final List<Consumer<DispatchReply>> responders = new ArrayList<>();
+  private final NavigableMap<Long, TelemetrySample> sampleBySecond = new TreeMap<>();
   private TelemetrySample latest = new TelemetrySample(0, List.of(), List.of());
   private boolean isScheduled = true;
 
@@ -42,6 +51,11 @@ final class TelemetrySampler {
   }
 
   void addWaiter(long lastSecond, Consumer<DispatchReply> responder) {
+    var missed = sampleBySecond.higherEntry(lastSecond);
+    if (lastSecond != 0 && missed != null) {
+      responder.accept(missed.getValue());
+      return;
+    }
     long second = log.getTimeMillis() / 1000;
     if (latest.getSecond() == second && lastSecond != second) {
       responder.accept(latest);
@@ -71,6 +85,7 @@ final class TelemetrySampler {
     long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
     long shortfallWatts =
         Math.clamp(-errorWatts, Math.min(0, instructedWatts), Math.max(0, instructedWatts));
+    long ageMillis = readings.computeMeanAgeMillis(timeMillis);
     return new RegionSample(
         level.map(Schedule.Level::instructionIndex).orElse(0L),
         instructedWatts,
@@ -80,9 +95,9 @@ final class TelemetrySampler {
         telemetry.sumReleasedWatts(),
         telemetry.output().sumUnmovedWatts(),
         readings.estimateStoredWattHours(telemetry.reportingBatteryCount()),
-        telemetry.reportingBatteryCount(),
+        ageMillis > MAX_MEAN_AGE_MILLIS ? 0 : telemetry.reportingBatteryCount(),
         region.getOffsetCount() - region.getVacatedOffsets().cardinality(),
-        Math.clamp(readings.computeMeanAgeMillis(timeMillis), 0, Integer.MAX_VALUE));
+        Math.clamp(ageMillis, 0, Integer.MAX_VALUE));
   }
 
   /** Until the gateways' first reports are merged, the sums would show a false dip. */
@@ -111,6 +126,11 @@ final class TelemetrySampler {
       log.schedule(computeDelayNanos(), this::answerWaiters);
       return;
     }
+    // An entry that is dated before the sample may not be applied yet.
+    log.awaitApplied(log.getLastIndex(), () -> takeSample(timeMillis));
+  }
+
+  private void takeSample(long timeMillis) {
     isScheduled = false;
     if (!responders.isEmpty()) {
       latest =
@@ -120,6 +140,8 @@ final class TelemetrySampler {
               IntStream.range(0, state.getRegionCount())
                   .mapToObj(regionIndex -> sampleRegion(regionIndex, timeMillis))
                   .toList());
+      sampleBySecond.put(latest.getSecond(), latest);
+      sampleBySecond.headMap(latest.getSecond() - RETAINED_SAMPLE_COUNT, true).clear();
       responders.forEach(responder -> responder.accept(latest));
       responders.clear();
     }

@@ -55,6 +55,8 @@ For six homes with steps of 10 Wh that is about 120 W over 5 minutes, and 3.6 kW
 - **A meter correction does not change a measured baseline.** That needs the faulty battery's mean in the measured seconds, which are usually in another period's bundle. The proposal would have to carry it,
   and a revision would have to sum its readings again under the new directions. The rule leaves room: a correction is a market entry that may follow the close.
 - **Two values of one second in two shards** are still ordered by journal id. Ordering them by entry time would compare two leaders' clocks, and would not help across seals.
+- **`like-days/1` counts a missing reading as 0 J,** so a derived baseline can be up to 10% low, and lacks the own use that settlement assumes for a dead battery. Dividing by the counted readings would instead
+  give a share to batteries that have never connected, whose own use is 0. A right method needs each battery's totals, which the statements that it reads do not have.
 
 ## What it costs
 

@@ -14,10 +14,12 @@ import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.ShardRebalance;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
@@ -295,6 +297,25 @@ class BaselineRuleTest {
     assertEquals(
         expectedLineCount, Files.readAllLines(directory.resolve("store").resolve(rowsPath)).size());
     verifyWithBothVerifiers("revision 1");
+  }
+
+  @Test
+  void countsTheFirstCommittedOfTwoValuesInDifferentShards() throws IOException {
+    startJournals(PAY_AS_INSTRUCTED.withVersion(5), 1);
+    journals.addShard();
+    journals.appendEntry(new ShardRebalance(CALLER, PERIOD, new int[] {0, 1}));
+    for (int shard : new int[] {1, 0}) {
+      var batch = new ReadingBatchBuilder();
+      batch.addReading(0, 0, shard == 1 ? 1000 : 4000, 0);
+      journals.advanceTime(START_MILLIS + (shard == 1 ? 2000 : 60_000));
+      journals.appendReadings(shard, PERIOD, batch.encode());
+    }
+    Statement statement = settlePeriod();
+
+    assertEquals(1, statement.readings().duplicates());
+    KnownIssue.expectFailure(
+        "the value in the lower shard counts",
+        () -> assertEquals(1000, statement.energy().meteredJ()));
   }
 
   /** A later baseline applies once the booking that fixed the first one is cancelled. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,6 +65,19 @@ class LikeDayBaselinesTest implements LikeDayBaselines.Statements {
 
     assertEquals(List.of(new DerivedBaseline.Level(1, 3000)), derived.regions());
     assertEquals(5, derived.sources().size());
+  }
+
+  /** Homes of 1,000 W in all have a like day that lacks a tenth of its readings. */
+  @Test
+  void scalesADayToItsMissingReadings() throws IOException {
+    publishRevision("2027-01-08T17:00", 1, createRegion(900, 90, 0));
+
+    DerivedBaseline derived =
+        deriveBaseline("2027-01-11T12:00", "2027-01-11T17:00", EXPECTED_COUNT);
+
+    KnownIssue.expectFailure(
+        "like-days/1 counts a missing reading as 0 J",
+        () -> assertEquals(List.of(new DerivedBaseline.Level(1, 1000)), derived.regions()));
   }
 
   @Test

@@ -1,6 +1,7 @@
 """Checks decisions, spans, queries and the feed against the span model (docs/bookings.md, docs/operator-api.md)."""
 
 import math
+import re
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
@@ -79,7 +80,7 @@ def can_increase_deficit(
     A level of 0 W also displaces an imported baseline. A measured one provides no energy or room (docs/bookings.md).
     """
     start_ms = submission.start_at_ms
-    if start_ms is None or start_ms <= refusal.time_ms or refusal.available_w != 0:
+    if start_ms is None or start_ms <= refusal.time_ms:
         return False
     identity = (refusal.index, "", refusal.time_ms, refusal.instruction_id, "", "", submission.issued_at_ms)
     booking = JournalInstruction(*identity, region_ids, [], start_ms=start_ms, profile=submission.profile)
@@ -94,6 +95,16 @@ def can_increase_deficit(
             if is_named_later and any(-sign in displaced_signs for sign in get_power_signs(journal, remainder)):
                 return True
     return False
+
+
+def is_outside_stated_range(submission: Submission, refusal: Refusal) -> bool:
+    """IN7: returns whether submission exceeds available_w, or is below the least level in refusal.detail."""
+    powers_w = [power_w for _, power_w in submission.profile]
+    peak_w = max((abs(power_w) for power_w in powers_w), default=0)
+    least_match = re.search(r"allow no less than -?(\d+) W", refusal.detail)
+    if least_match:
+        return peak_w < int(least_match[1]) <= abs(refusal.available_w)
+    return abs(refusal.available_w) < peak_w or all(power_w * refusal.available_w < 0 for power_w in powers_w)
 
 
 def check_decisions(history: History, journal: Journal, report: Report) -> None:
@@ -141,7 +152,6 @@ def check_decisions(history: History, journal: Journal, report: Report) -> None:
                 for index, issued_ms in journal.overtakes
             )
             is_out_of_order = later_ids == region_ids if is_cease else bool(later_ids)
-            peak_w = max((abs(power_w) for _, power_w in submission.profile), default=0)
             causes = {
                 "expired": age_ms > 5000 or has_ended,
                 "issued_in_future": age_ms < -1000,
@@ -151,7 +161,7 @@ def check_decisions(history: History, journal: Journal, report: Report) -> None:
                 "insufficient_capacity": not is_cease
                 and not is_cancellation
                 and (
-                    abs(decision.available_w) < peak_w
+                    is_outside_stated_range(submission, decision)
                     or can_increase_deficit(journal, model, submission, decision, region_ids)
                 ),
             }

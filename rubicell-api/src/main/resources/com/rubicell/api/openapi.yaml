@@ -1197,7 +1197,7 @@ components:
         excluded_count: {type: integer}
         export_capacity_w: {type: integer, format: int64}
         import_capacity_w: {type: integer, format: int64}
-        required_w: {type: integer, format: int64, description: "With a future start_at, the least power that a booking must have, because later bookings depend on what it would replace. Export is positive. It is usually 0."}
+        required_w: {type: integer, format: int64, description: "The least power that an instruction must have, because homes that take no setpoint cannot be offset or, with a future start_at, because later bookings depend on what it would replace. Export is positive. It is usually 0."}
         instruction_index: {type: integer, format: int64}
         instructed_w: {type: integer, format: int64}
         shortfall_w: {type: integer, format: int64}

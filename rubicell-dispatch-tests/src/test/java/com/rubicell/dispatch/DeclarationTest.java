@@ -91,6 +91,8 @@ class DeclarationTest {
     assertEquals(0, north.requiredWatts()[5]);
     fixture.requireRefused(
         RefusalReason.INSUFFICIENT_CAPACITY, createBooking("low", 4, 5, -19_990, "north"));
+    assertEquals(-40_000, fetchAvailableWatts("too-low", -19_990));
+    assertEquals(north.requiredWatts()[4], fetchAvailableWatts("opposite", 1_000_000));
     bookIntervals("least", 4, 5, north.requiredWatts()[4]);
   }
 
@@ -163,6 +165,11 @@ class DeclarationTest {
     assertEquals(List.of("west"), reply.unknownRegionIds());
     assertEquals(1, reply.pendingCount());
     assertEquals(0, fetchNorth().pendingCount());
+  }
+
+  private long fetchAvailableWatts(String id, long watts) {
+    InstructionRequest request = createBooking(id, 4, 5, watts, "north");
+    return fixture.requireRefused(RefusalReason.INSUFFICIENT_CAPACITY, request).availableWatts();
   }
 
   private Declarations fetchNorth() {

@@ -3,18 +3,22 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketValues;
+import com.rubicell.dispatch.request.RestrictionsAdded;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.DispatchEntry;
+import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -88,13 +92,7 @@ class HomeBaselineTest {
   @Test
   void countsAnImportedBaselineInBothDirections() {
     connectHomes(0, 0);
-    long firstPeriod = fixture.originMillis / 1000 / PERIOD_SECONDS + 2;
-    for (long period = firstPeriod; period < firstPeriod + 600 / PERIOD_SECONDS; period++) {
-      var segment = new Baseline.Segment(0, 0, PERIOD_SECONDS, -12_000, -12_000);
-      assertInstanceOf(
-          MarketImport.class,
-          cluster.appendEntry(new Baseline("administrator:test", period, List.of(segment))));
-    }
+    importNorthBaseline();
     DispatchReply.RegionStatus offer = fetchNorthOffer(HOUR, 2 * HOUR);
     assertEquals((28_000 + 1_800) / 2, offer.exportCapacityWatts());
     assertEquals((24_000 - 2_000) / 2, offer.importCapacityWatts());
@@ -124,6 +122,117 @@ class HomeBaselineTest {
     MarketValues values =
         cluster.runQuery(new DispatchRequest.ListMarketValues("north", 0, 1), MarketValues.class);
     assertEquals(4_000, values.periods().getFirst().measuredBaseline().orElseThrow().watts());
+  }
+
+  @Test
+  void deductsTheHomeOfAnOptOutThatStartsWithinTheSpan() {
+    connectHomes(1_000, 0);
+    addOptOut(700);
+    assertEquals(11_000, fetchNorthOffer(600, 600).importCapacityWatts());
+  }
+
+  @Test
+  void reportsABookingThatTheHomeOfAnOptOutLeavesShort() {
+    connectHomes(1_000, 0);
+    long index = fixture.bookNorth("later", 600, 960, -12_000).index();
+    assertEquals(List.of(new EnergyDeficit(index, 0, 100)), addOptOut(0).atRisk());
+  }
+
+  @Test
+  void countsOnlyTheAvailableBatteriesShareOfAnImportedBaseline() {
+    connectHomes(0, 0);
+    importNorthBaseline();
+    excludeBatteries("north-0", "north-1");
+    assertEquals((28_000 + 1_800) / 4, fetchNorthOffer(HOUR, 2 * HOUR).exportCapacityWatts());
+  }
+
+  @Test
+  void givesARegionWithoutControlTheLevelOfItsHomes() {
+    connectHomes(1_000, 500);
+    excludeBatteries("north-0", "north-1", "north-2", "north-3");
+    for (DispatchReply.Accepted accepted :
+        List.of(
+            cluster.requireAccepted(fixture.createBooking("later", 700, 900, 15_000)),
+            fixture.dispatchNow("now", 60, 15_000))) {
+      assertEquals(
+          List.of(4_000L, 11_000L),
+          readSplits(accepted).stream().map(split -> split.levelWatts()[0]).toList());
+    }
+    assertEquals(4_000, cluster.listRegions().getFirst().requiredWatts());
+    assertEquals(
+        4_000,
+        fixture
+            .requireRefused(
+                RefusalReason.INSUFFICIENT_CAPACITY, cluster.createRequest("low", 1_000, "north"))
+            .availableWatts());
+  }
+
+  @Test
+  void acceptsTheLevelOfUncontrolledHomesThatDifferFromTheirImportedBaseline() {
+    connectHomes(0, 0);
+    importNorthBaseline();
+    excludeBatteries("north-0", "north-1", "north-2", "north-3");
+    cluster.runForMillis(90_000);
+    RegionSplit north = readSplits(fixture.dispatchNow("now", 60, -15_000)).getFirst();
+    assertEquals(-12_000, north.levelWatts()[0]);
+    assertEquals(-12_000, north.getReleasedWatts(0));
+  }
+
+  /** Two homes use 4 kW each, so their batteries are empty after 105 minutes. */
+  @Test
+  void offersNoPowerOfBatteriesThatUnequalHomesEmptyFirst() {
+    List<TestInverter> inverters = connectHomes(0, 0);
+    inverters.subList(0, 2).forEach(inverter -> inverter.homeWatts = 4_000);
+    cluster.runForMillis(700_000);
+    long offerWatts = fetchNorthOffer(2 * HOUR + 700, 600).exportCapacityWatts();
+    KnownIssue.expectFailure(
+        "an offer assumes that all homes of a region use the same",
+        () -> assertTrue(offerWatts <= 10_000, offerWatts + " W"));
+  }
+
+  @Test
+  void reportsABookingThatOfflineBatteriesLeaveShort() {
+    connectHomes(0, 0);
+    fixture.bookNorth("later", 600, 960, 20_000);
+    cluster.disconnectBattery("north-0");
+    cluster.runForMillis(60_000);
+    assertEquals(500, fixture.fetchNorthSchedule().spans().getFirst().missingWattHours());
+    boolean isReported =
+        cluster.listEvents().stream().anyMatch(event -> !event.getChange().atRisk().isEmpty());
+    KnownIssue.expectFailure(
+        "batteries that go offline cause no at_risk event", () -> assertTrue(isReported));
+  }
+
+  private RestrictionsAdded addOptOut(int startSecond) {
+    var optOut =
+        new Restriction(
+            "away",
+            "",
+            List.of("north-0"),
+            Optional.of(fixture.originMillis + 1000L * startSecond),
+            fixture.originMillis + 1000L * HOUR,
+            Optional.of(0),
+            Optional.of(0),
+            Optional.empty());
+    return (RestrictionsAdded)
+        cluster.appendEntry(new RestrictionAddition("administrator:test", List.of(optOut)));
+  }
+
+  private void excludeBatteries(String... batteryIds) {
+    cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of(batteryIds)));
+  }
+
+  /** Imports -12 kW for ten minutes. */
+  private void importNorthBaseline() {
+    long firstPeriod = fixture.originMillis / 1000 / PERIOD_SECONDS + 2;
+    for (long period = firstPeriod; period < firstPeriod + 600 / PERIOD_SECONDS; period++) {
+      var segment = new Baseline.Segment(0, 0, PERIOD_SECONDS, -12_000, -12_000);
+      assertInstanceOf(
+          MarketImport.class,
+          cluster.appendEntry(new Baseline("administrator:test", period, List.of(segment))));
+    }
   }
 
   /** The first battery is held at its reserve, and the other three homes then use 2 kW each. */

@@ -233,12 +233,56 @@ final class RestrictionTest {
     fixture.requireAccepted(fixture.createRequest("hold", 0, "north"));
     requireAdded(optOut);
     fixture.runForMillis(1_000);
-    while (getTimeMillis() < startMillis - 10_000) {
+    while (getTimeMillis() < startMillis - 21_000) {
       assertTrue(isHeld(inverter), (startMillis - getTimeMillis()) + " ms before the opt-out");
       fixture.runForMillis(500);
     }
     fixture.runForMillis(startMillis - getTimeMillis());
     assertFalse(isHeld(inverter));
+  }
+
+  @Test
+  void holdsHomesThatNoOtherBatteryCouldOffsetUntilTheLastSeconds() {
+    TestInverter inverter = connectHome("in-0", 12_500);
+    IntStream.range(0, 4).forEach(i -> fixture.disconnectBattery("out-" + i));
+    IntStream.range(1, 4).forEach(i -> fixture.disconnectBattery("in-" + i));
+    fixture.requireAccepted(fixture.createRequest("hold", 0, "north"));
+    long startMillis = getTimeMillis() + 60_000;
+    requireAdded(createOptOut("away", 60_000, HOUR_MILLIS, "in-0"));
+    fixture.runForMillis(startMillis - 10_000 - getTimeMillis());
+    assertTrue(isHeld(inverter));
+  }
+
+  @Test
+  void keepsOtherBatteriesRunningThroughAShortOutageAtTheStartOfAnOptOut() {
+    fixture.requireAccepted(fixture.createRequest("low", 10_000, "north"));
+    long startMillis = getTimeMillis() + 40_000;
+    requireAdded(createOptOut("away", 40_000, HOUR_MILLIS, "in-0"));
+    fixture.runForMillis(startMillis - 7_000 - getTimeMillis());
+    fixture.getReplicas().forEach(replica -> replica.environment().crash());
+    fixture.runForMillis(8_000);
+    assertEquals(10_000, fixture.sumPowerWatts(""));
+    assertEquals(0, fixture.sumPowerWatts("in-0"));
+  }
+
+  @Test
+  void gathersSharesForABookingThatStartsJustBeforeALowerLimit() {
+    long startMillis = getTimeMillis() + 85_000;
+    requireAdded(createLimit("works", 90_000, HOUR_MILLIS, 200));
+    requireAdded(createLimit("usual", 0, HOUR_MILLIS, 20_000));
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.of(startMillis),
+            new int[] {0, 120_000},
+            new long[] {20_200, 20_200}));
+    fixture.runForMillis(startMillis + 6_000 - getTimeMillis());
+    assertEquals(
+        List.of(0L, 0L, 100L, 100L),
+        IntStream.range(0, 4).mapToObj(i -> fixture.sumPowerWatts("in-" + i)).sorted().toList());
   }
 
   @Test

@@ -300,8 +300,8 @@ final class InstructionDecision {
         division != null
             ? division.getDeficits()
             : request.isCease() ? List.of() : findBookingsAtRisk(instruction);
-    if (isBooking && !atRisk.isEmpty()) {
-      return createDeficitRefusal(atRisk.getFirst());
+    if (division != null && !atRisk.isEmpty()) {
+      return createDeficitRefusal(atRisk.getFirst(), division.getAvailableWatts());
     }
     return new SpanInstruction(
         instruction,
@@ -368,8 +368,11 @@ final class InstructionDecision {
     }
     for (RegionSplit split : instruction.regions()) {
       if (schedule.hasBookingAfter(split.regionIndex(), span.endMillis(), timeMillis)) {
-        Level level =
-            Level.createCandidate(split.regionIndex(), Profile.ofRegion(instruction, split), span);
+        Profile profile =
+            createPlanner()
+                .estimateUncontrolledOutput(split.regionIndex(), span)
+                .computeBatteryProfile(Profile.ofRegion(instruction, split));
+        Level level = Level.createCandidate(split.regionIndex(), profile, span);
         newLevels.put(
             split.regionIndex(), schedule.previewInsertion(level, span.endMillis(), timeMillis));
       }
@@ -513,6 +516,11 @@ final class InstructionDecision {
             + " W is available for "
             + Math.ceilDiv(infeasible.durationMillis(), 1000)
             + (isBooking ? " s from start_at, beside the energy that is already booked" : " s")
+            + (infeasible.leastWatts() == 0
+                ? ""
+                : "; homes that take no setpoint allow no less than "
+                    + infeasible.leastWatts()
+                    + " W")
             + (restrictedCount == 0
                 ? ""
                 : "; restrictions apply to " + restrictedCount + " of the batteries")
@@ -521,9 +529,10 @@ final class InstructionDecision {
                 : "; another " + slowLinkWatts + " W of rated power is on slow links"));
   }
 
-  private Refusal createDeficitRefusal(EnergyDeficit deficit) {
+  private Refusal createDeficitRefusal(EnergyDeficit deficit, long availableWatts) {
     return createRefusal(
         RefusalReason.INSUFFICIENT_CAPACITY,
+        availableWatts,
         "the booking '"
             + context
                 .appended()

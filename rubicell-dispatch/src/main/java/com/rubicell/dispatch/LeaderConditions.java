@@ -26,9 +26,4 @@ record LeaderConditions(DeliveryCoordinator delivery, MarketLeader market)
   public Optional<Measurement> findMeasurement(int regionIndex, long period, long timeMillis) {
     return market.findMeasurement(regionIndex, period, timeMillis);
   }
-
-  @Override
-  public int countReportingBatteries(int regionIndex) {
-    return delivery.countReportingBatteries(regionIndex);
-  }
 }

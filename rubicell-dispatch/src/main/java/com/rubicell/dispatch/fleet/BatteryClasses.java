@@ -89,6 +89,7 @@ final class BatteryClasses {
   /** By class. That of {@link #NO_CAPACITY} is null, and that of an empty class is invalid. */
   private EnergyHistogram.Bucket[] buckets = {};
 
+  private final BitSet memberOffsets = new BitSet();
   private int totalMemberCount;
 
   private BitSet changedOffsets = new BitSet();
@@ -97,6 +98,11 @@ final class BatteryClasses {
     BitSet offsets = changedOffsets;
     changedOffsets = new BitSet(offsets.size());
     return offsets;
+  }
+
+  /** Returns the offsets that are available and in service, without copying. */
+  BitSet getMemberOffsets() {
+    return memberOffsets;
   }
 
   int countMembers() {
@@ -151,6 +157,7 @@ final class BatteryClasses {
     int previousClass = classByOffset.set(offset, classIndex);
     long previousKey = keyByClass.getLong(previousClass);
     changedOffsets.set(offset);
+    memberOffsets.set(offset, classIndex != NO_CAPACITY);
     updateHistogram(classIndex, key, 1);
     updateHistogram(previousClass, previousKey, -1);
     membersByLinkClass[getLinkClass(previousKey)][offset / Long.SIZE] &= ~(1L << offset);

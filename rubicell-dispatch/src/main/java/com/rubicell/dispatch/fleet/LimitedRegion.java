@@ -26,13 +26,17 @@ public record LimitedRegion(Region region, BatteryLimits limits) {
         countsPresentLevel);
   }
 
-  /** As {@link Region#countAvailable}, without the batteries that have opted out. */
-  public int countAvailable() {
-    return region.countAvailable()
-        - (int)
-            limits.releasedOffsets().stream()
-                .filter(offset -> region.getCapacityWattHours(offset) > 0)
-                .count();
+  public UncontrolledHomes findUncontrolledHomes() {
+    var offsets = new BitSet(region.getOffsetCount());
+    offsets.set(0, region.getOffsetCount());
+    offsets.andNot(region.getVacatedOffsets());
+    int enrolledCount = offsets.cardinality();
+    offsets.andNot(region.getClasses().getMemberOffsets());
+    offsets.or(limits.releasedOffsets());
+    return new UncontrolledHomes(
+        region.getOwnUse().estimateWatts(offsets, /* defaultWatts= */ 0),
+        offsets.cardinality(),
+        enrolledCount);
   }
 
   /**

@@ -1,7 +1,9 @@
 package com.rubicell.dispatch.market;
 
+import com.rubicell.dispatch.fleet.UncontrolledHomes;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.Span;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,6 +22,25 @@ public record RegionBaseline(List<Profile> importedSegments, long measuredWatts)
       }
     }
     return measuredWatts;
+  }
+
+  /** Returns the part that moves the energy of the other batteries than those of {@code homes}. */
+  public RegionBaseline deductHomes(UncontrolledHomes homes) {
+    if (homes.count() == 0) {
+      return this;
+    }
+    return new RegionBaseline(
+        importedSegments.stream()
+            .map(
+                segment ->
+                    new Profile(
+                        segment.startMillis(),
+                        segment.offsetsMillis(),
+                        Arrays.stream(segment.watts())
+                            .map(watts -> watts - homes.computeShareWatts(watts))
+                            .toArray()))
+            .toList(),
+        measuredWatts == 0 ? 0 : measuredWatts - homes.ownUseWatts());
   }
 
   public long computeMeanWatts(Span span) {

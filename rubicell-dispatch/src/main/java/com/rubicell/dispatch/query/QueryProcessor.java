@@ -452,11 +452,12 @@ public final class QueryProcessor {
               }
             });
     var planner = new BookingPlanner(state, state.getSchedule(), conditions, timeMillis);
+    var span = new Span(timeMillis, timeMillis + durationMillis);
     return describeFleet(
         i ->
-            new PowerRange(
-                -planner.deductUncontrolledOutput(i, Direction.IMPORT, timeMillis, watts[1][i]),
-                planner.deductUncontrolledOutput(i, Direction.EXPORT, timeMillis, watts[0][i])));
+            planner
+                .estimateUncontrolledOutput(i, span)
+                .convertRange(new PowerRange(-watts[1][i], watts[0][i])));
   }
 
   /** Everything but the capacities belongs to the reply's index and time. */
@@ -508,23 +509,23 @@ public final class QueryProcessor {
       RegionOffer offer = planner.captureOffer(regionIndex, new Span(startMillis, endMillis));
       return offer::computeRange;
     }
-    long[] watts = new long[Direction.values().length];
-    if (endMillis > timeMillis) {
-      long durationMillis =
-          endMillis - (state.isSpanRuleInForce(timeMillis) ? timeMillis : startMillis);
-      LimitedRegion region =
-          SetpointLimits.limitRegion(state, regionIndex, timeMillis, timeMillis + durationMillis);
-      planner.addSteps(state.getBatteryCount(regionIndex) / 10);
-      for (Direction direction : Direction.values()) {
-        watts[direction.ordinal()] =
-            planner.deductUncontrolledOutput(
-                regionIndex,
-                direction,
-                timeMillis,
-                region.computeCapacity(direction, durationMillis).totalWatts());
-      }
+    if (endMillis <= timeMillis) {
+      return () -> PowerRange.ZERO;
     }
-    return () -> new PowerRange(-watts[1], watts[0]);
+    long durationMillis =
+        endMillis - (state.isSpanRuleInForce(timeMillis) ? timeMillis : startMillis);
+    var span = new Span(timeMillis, timeMillis + durationMillis);
+    LimitedRegion region =
+        SetpointLimits.limitRegion(state, regionIndex, timeMillis, span.endMillis());
+    planner.addSteps(state.getBatteryCount(regionIndex) / 10);
+    PowerRange range =
+        planner
+            .estimateUncontrolledOutput(regionIndex, span)
+            .convertRange(
+                new PowerRange(
+                    -region.computeCapacity(Direction.IMPORT, durationMillis).totalWatts(),
+                    region.computeCapacity(Direction.EXPORT, durationMillis).totalWatts()));
+    return () -> range;
   }
 
   private Supplier<DispatchReply> captureSchedule(BookingPlanner planner, String regionId) {

@@ -2,6 +2,7 @@ package com.rubicell.dispatch.restriction;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.BatteryLimits;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
@@ -9,6 +10,7 @@ import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
+import java.util.function.Supplier;
 
 /**
  * Setpoints obey every restriction that overlaps their profile, for their whole duration. So none
@@ -17,6 +19,14 @@ import com.rubicell.model.dispatch.Span;
 public final class SetpointLimits {
   /** Setpoints are extended 5 s before they end, so they must last longer than that. */
   private static final long MIN_DURATION_MILLIS = 8_000;
+
+  /**
+   * With ample power, setpoints are extended past a restriction's start this long before their end.
+   * That covers a default lease, so no shorter outage stops the other batteries.
+   */
+  private static final long EARLY_EXTENSION_MILLIS = 16_000;
+
+  private static final long MIN_AMPLE_DURATION_MILLIS = EARLY_EXTENSION_MILLIS + 3_000;
 
   private SetpointLimits() {}
 
@@ -34,6 +44,19 @@ public final class SetpointLimits {
   public static Level shortenLevel(DispatchState state, Level level, long timeMillis) {
     Profile profile = level.profile();
     long endMillis = findEndMillis(state, level.regionIndex(), timeMillis, profile.getEndMillis());
+    if (endMillis < Math.min(profile.getEndMillis(), timeMillis + MIN_AMPLE_DURATION_MILLIS)) {
+      long laterEndMillis =
+          findEndMillis(
+              state,
+              level.regionIndex(),
+              timeMillis,
+              MIN_AMPLE_DURATION_MILLIS,
+              profile.getEndMillis());
+      if (hasAmplePower(
+          limitRegion(state, level.regionIndex(), timeMillis, laterEndMillis), profile)) {
+        endMillis = laterEndMillis;
+      }
+    }
     if (endMillis == profile.getEndMillis()) {
       return level;
     }
@@ -47,18 +70,51 @@ public final class SetpointLimits {
         level.setpointCount());
   }
 
+  /**
+   * Returns whether setpoints that end at {@code assignedEndMillis}, for a restriction, should be
+   * replaced now by longer ones for the level from {@code levelSource}.
+   */
+  public static boolean isEarlyExtensionDue(
+      DispatchState state,
+      int regionIndex,
+      long assignedEndMillis,
+      Supplier<Level> levelSource,
+      long timeMillis) {
+    return timeMillis >= assignedEndMillis - EARLY_EXTENSION_MILLIS
+        && findEndMillis(state, regionIndex, timeMillis, assignedEndMillis + 1) == assignedEndMillis
+        && shortenLevel(state, levelSource.get(), timeMillis).profile().getEndMillis()
+            > assignedEndMillis;
+  }
+
+  /** Returns whether the batteries have twice the power for the level and the released homes. */
+  private static boolean hasAmplePower(LimitedRegion region, Profile level) {
+    long homeWatts = region.findUncontrolledHomes().ownUseWatts();
+    for (Direction direction : Direction.values()) {
+      long watts = level.computePeakWatts(direction) + direction.getMagnitude(-homeWatts);
+      if (watts > 0
+          && 2 * watts
+              > region.computeCapacity(direction, MIN_AMPLE_DURATION_MILLIS).totalWatts()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the latest end, up to {@code maxEndMillis}, that avoids the next restriction. */
   static long findEndMillis(
       DispatchState state, int regionIndex, long timeMillis, long maxEndMillis) {
+    return findEndMillis(state, regionIndex, timeMillis, MIN_DURATION_MILLIS, maxEndMillis);
+  }
+
+  private static long findEndMillis(
+      DispatchState state, int regionIndex, long timeMillis, long minMillis, long maxEndMillis) {
     RestrictionLedger ledger = state.getRestrictions();
     long marginMillis = RegionRestrictions.TIMING_MARGIN_MILLIS;
     return ledger.isEmpty()
         ? maxEndMillis
         : Math.min(
             maxEndMillis,
-            ledger
-                    .getRegion(regionIndex)
-                    .findNextStartMillis(timeMillis + MIN_DURATION_MILLIS + marginMillis)
+            ledger.getRegion(regionIndex).findNextStartMillis(timeMillis + minMillis + marginMillis)
                 - marginMillis);
   }
 
@@ -69,7 +125,8 @@ public final class SetpointLimits {
   static boolean releasesEarly(DispatchState state, Assignment assignment, long timeMillis) {
     int regionIndex = assignment.split().regionIndex();
     long assignedEndMillis = assignment.profile().getEndMillis();
-    long endMillis = findEndMillis(state, regionIndex, timeMillis, assignedEndMillis);
+    long endMillis =
+        findEndMillis(state, regionIndex, timeMillis, MIN_AMPLE_DURATION_MILLIS, assignedEndMillis);
     return endMillis < assignedEndMillis
         && !limitRegion(state, regionIndex, timeMillis, endMillis)
             .limits()

@@ -89,16 +89,16 @@ final class SharePlanner {
   }
 
   /**
-   * A booking that has no setpoints yet needs the shares of its own limit, so no later limit may
-   * take them. Setpoints protect their shares themselves.
+   * A booking that has no setpoints yet needs the shares of the tightest limit during its span, so
+   * no later limit may take them. Setpoints protect their shares themselves.
    */
   private long findHorizon(Schedule schedule, Direction direction) {
     return schedule.getLevels(regionIndex).stream()
         .filter(level -> level.span().endMillis() > timeMillis && !schedule.isAssigned(level))
         .filter(level -> level.profile().findPeakIndex(direction) >= 0)
-        .mapToLong(level -> level.span().startMillis())
+        .mapToLong(level -> level.span().endMillis() - 1)
         .limit(1)
-        .map(startMillis -> Math.clamp(startMillis, timeMillis, timeMillis + LOOK_AHEAD_MILLIS))
+        .map(lastMillis -> Math.clamp(lastMillis, timeMillis, timeMillis + LOOK_AHEAD_MILLIS))
         .findFirst()
         .orElse(timeMillis + LOOK_AHEAD_MILLIS);
   }

@@ -11,9 +11,11 @@ import com.rubicell.dispatch.fleet.EnergyPlan.Goal;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Flow;
 import com.rubicell.dispatch.fleet.LimitTiers;
+import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.LimitedRows;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
+import com.rubicell.dispatch.fleet.UncontrolledHomes;
 import com.rubicell.dispatch.fleet.UsableEnergy;
 import com.rubicell.dispatch.market.RegionBaseline;
 import com.rubicell.dispatch.schedule.Schedule.Level;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Steps one region's {@link EnergyHistogram} through its levels, from the state at one journal
  * time. It copies that state, so it may pass to another thread, except for its methods about
- * groups. Its cost does not depend on the number of batteries. See journal/booked-energy.md.
+ * groups. Its plans do not depend on the number of batteries. See journal/booked-energy.md.
  */
 public final class EnergyProjection {
   private static final long JOULES_PER_WATT_HOUR = 3600;
@@ -43,6 +45,11 @@ public final class EnergyProjection {
   private static final long MAX_RESPLIT_STEP_COUNT = 1_500_000;
 
   private final RegionBaseline baseline;
+
+  /** The part of the baseline that moves the energy of the rows. */
+  private final RegionBaseline rowBaseline;
+
+  private final List<UncontrolledHomes> homesByTier;
   private final Region region;
   private final LimitTiers tiers;
   private final LimitedRows limitedRows;
@@ -104,6 +111,11 @@ public final class EnergyProjection {
     this.timeMillis = timeMillis;
     region = fleet.getRegion(regionIndex);
     tiers = limitSource.apply(regionIndex);
+    homesByTier =
+        tiers.limits().stream()
+            .map(limits -> new LimitedRegion(region, limits).findUncontrolledHomes())
+            .toList();
+    rowBaseline = baseline.deductHomes(homesByTier.getFirst());
     limitedRows = new LimitedRows(region, tiers.limits());
     rows = limitedRows.listRows(destination -> destination != regionIndex);
     departingEnd = rows.size();
@@ -137,7 +149,15 @@ public final class EnergyProjection {
     return scheduledLevels;
   }
 
-  /** Returns the levels that the region would have with a new one. */
+  public UncontrolledOutput estimateUncontrolledOutput(Span span) {
+    return UncontrolledOutput.estimateOutput(
+        homesByTier.get(tiers.tierSource().applyAsInt(span)), baseline, span);
+  }
+
+  /**
+   * Returns the levels that the region would have with a new one, for which its batteries deliver
+   * {@code profile}.
+   */
   public List<Level> previewInsertion(Profile profile, Span span) {
     return Schedule.previewInsertion(
         scheduledLevels,
@@ -369,13 +389,29 @@ public final class EnergyProjection {
       Span span = levels.get(i).span();
       if (fromMillis < span.startMillis()) {
         flows.addBaseline(
-            baseline, i, new Span(fromMillis, span.startMillis()), selectRows(span, 0));
+            rowBaseline, i, new Span(fromMillis, span.startMillis()), selectRows(span, 0));
       }
       flows.addLevel(
-          levels.get(i), i, new Span(timeMillis, Span.INFINITE_MILLIS), selectRows(span));
+          deductUncontrolledOutput(levels.get(i)),
+          i,
+          new Span(timeMillis, Span.INFINITE_MILLIS),
+          selectRows(span));
       fromMillis = Math.max(fromMillis, span.endMillis());
     }
     return flows.getFlows();
+  }
+
+  private Level deductUncontrolledOutput(Level level) {
+    if (level.isCandidate() || homesByTier.getLast().count() == 0) {
+      return level;
+    }
+    return new Level(
+        level.regionIndex(),
+        level.instructionIndex(),
+        level.issuedAtMillis(),
+        estimateUncontrolledOutput(level.span()).computeBatteryProfile(level.profile()),
+        level.span(),
+        level.setpointCount());
   }
 
   private Flow.Rows selectRows(Span span) {

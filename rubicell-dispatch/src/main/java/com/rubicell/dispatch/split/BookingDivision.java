@@ -32,6 +32,7 @@ public final class BookingDivision {
   private final long inputVersion;
   private Optional<Splitter.Infeasible> refusal = Optional.empty();
   private List<EnergyDeficit> deficits = List.of();
+  private long availableWatts;
 
   /** {@code baselineWatts} is by region and point. See {@link #isCurrent} for the version. */
   BookingDivision(
@@ -75,15 +76,51 @@ public final class BookingDivision {
     if (refusal.isEmpty()) {
       listDeficits(loop, _ -> true);
     }
-    if (!deficits.isEmpty()) {
-      divideWithinRanges(loop);
+    if (refusal.isEmpty() && deficits.isEmpty()) {
+      return;
     }
+    boolean isConstant = Arrays.stream(profile.watts()).distinct().count() == 1;
+    if (refusal.isPresent() && !isConstant) {
+      return;
+    }
+    PowerRange[] ranges = new PowerRange[offers.size()];
+    loop.runIterations(ranges.length, i -> ranges[i] = offers.get(i).computeRange());
+    if (Arrays.stream(ranges).anyMatch(PowerRange::isEmpty)) {
+      refusal = refusal.map(old -> replaceAvailableWatts(old, 0));
+      return;
+    }
+    long[] minWatts = Arrays.stream(ranges).mapToLong(PowerRange::minWatts).toArray();
+    long[] maxWatts = Arrays.stream(ranges).mapToLong(PowerRange::maxWatts).toArray();
+    // Each region then has at least what its later bookings need.
+    if (RegionShares.divideAroundBaselines(
+        profile, baselineWatts, minWatts, maxWatts, levelWatts)) {
+      refusal = Optional.empty();
+      // The search for a range has already planned its constant levels.
+      listDeficits(loop, i -> Arrays.stream(levelWatts[i]).distinct().count() > 1);
+    } else if (isConstant) {
+      long watts = profile.watts()[0];
+      long maxTotalWatts = Arrays.stream(maxWatts).sum();
+      boolean isExport = watts == 0 ? maxTotalWatts > 0 : watts > 0;
+      availableWatts = isExport ? maxTotalWatts : Arrays.stream(minWatts).sum();
+      refusal = refusal.map(old -> replaceAvailableWatts(old, availableWatts));
+    }
+  }
+
+  private static Splitter.Infeasible replaceAvailableWatts(Splitter.Infeasible old, long watts) {
+    return new Splitter.Infeasible(
+        old.requestedWatts(), watts, old.leastWatts(), old.durationMillis());
+  }
+
+  /** Returns the greatest level in the profile's direction without deficits, or 0 if unknown. */
+  public long getAvailableWatts() {
+    return availableWatts;
   }
 
   private Optional<Splitter.Infeasible> divideByOffers(
       ParallelLoop loop, ToLongFunction<Direction> sufficientWatts) {
     return RegionShares.divideProfile(
         profile,
+        offers.stream().mapToLong(offer -> offer.estimateUncontrolledOutput().watts()).sum(),
         offers.size() > 1 ? baselineWatts : new long[0][],
         (direction, millis) -> {
           long[] watts = new long[offers.size()];
@@ -94,22 +131,6 @@ public final class BookingDivision {
           return watts;
         },
         levelWatts);
-  }
-
-  /** Gives each region at least what its later bookings need, if the profile allows that. */
-  private void divideWithinRanges(ParallelLoop loop) {
-    PowerRange[] ranges = new PowerRange[offers.size()];
-    loop.runIterations(ranges.length, i -> ranges[i] = offers.get(i).computeRange());
-    if (Arrays.stream(ranges).noneMatch(PowerRange::isEmpty)
-        && RegionShares.divideAroundBaselines(
-            profile,
-            baselineWatts,
-            Arrays.stream(ranges).mapToLong(PowerRange::minWatts).toArray(),
-            Arrays.stream(ranges).mapToLong(PowerRange::maxWatts).toArray(),
-            levelWatts)) {
-      // The search for a range has already planned its constant levels.
-      listDeficits(loop, i -> Arrays.stream(levelWatts[i]).distinct().count() > 1);
-    }
   }
 
   private void listDeficits(ParallelLoop loop, IntPredicate positionFilter) {
@@ -156,8 +177,12 @@ public final class BookingDivision {
     if (levels.isEmpty() || levels.getLast().span().endMillis() <= profile.getEndMillis()) {
       return List.of();
     }
-    var regionProfile =
-        new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[position]);
+    Profile regionProfile =
+        offers
+            .get(position)
+            .estimateUncontrolledOutput()
+            .computeBatteryProfile(
+                new Profile(profile.startMillis(), profile.offsetsMillis(), levelWatts[position]));
     return projection.findIncreasedDeficits(
         projection.previewInsertion(regionProfile, profile.getSpan()), Effort.FULL);
   }

@@ -3,11 +3,10 @@ package com.rubicell.dispatch.split;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.fleet.BatteryLimits;
-import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.LimitTiers;
 import com.rubicell.dispatch.fleet.LimitedRegion;
-import com.rubicell.dispatch.fleet.Proportions;
+import com.rubicell.dispatch.fleet.UncontrolledHomes;
 import com.rubicell.dispatch.market.RegionBaseline;
 import com.rubicell.dispatch.restriction.RestrictionLedger;
 import com.rubicell.dispatch.schedule.EnergyProjection;
@@ -15,6 +14,7 @@ import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
+import com.rubicell.dispatch.schedule.UncontrolledOutput;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
@@ -140,44 +140,21 @@ public final class BookingPlanner {
   public RegionOffer captureOffer(int regionIndex, Span span) {
     // The tiers of limits depend on every span.
     extraStepCount += restrictions.isEmpty() ? 0 : 4L * getLevels(regionIndex).size();
-    return new RegionOffer(
-        getProjection(regionIndex, span),
-        span,
-        listUncontrolledWatts(regionIndex, span.startMillis()));
+    return new RegionOffer(getProjection(regionIndex, span), span);
   }
 
-  /**
-   * Returns the level that a region reaches if its available batteries deliver {@code watts}. Those
-   * that report but take no setpoint keep their share of the baseline, which counts only against
-   * it.
-   */
-  public long deductUncontrolledOutput(
-      int regionIndex, Direction direction, long startMillis, long watts) {
-    return Math.max(
-        0, watts - listUncontrolledWatts(regionIndex, startMillis)[direction.ordinal()]);
-  }
-
-  private long[] listUncontrolledWatts(int regionIndex, long startMillis) {
-    long[] watts = new long[Direction.values().length];
-    int reportingCount = conditions.countReportingBatteries(regionIndex);
-    var region =
+  /** Returns the output of the homes that setpoints for {@code span} cannot control. */
+  public UncontrolledOutput estimateUncontrolledOutput(int regionIndex, Span span) {
+    UncontrolledHomes homes =
         new LimitedRegion(
-            fleet.getRegion(regionIndex),
-            restrictions.getLimits(regionIndex, new Span(startMillis, startMillis + 1)));
-    int uncontrolledCount = reportingCount - region.countAvailable();
-    if (uncontrolledCount <= 0) {
-      return watts;
-    }
-    long baselineWatts =
-        conditions
-            .findBaseline(regionIndex, new Span(startMillis, startMillis + 1), timeMillis)
-            .computeWatts(startMillis);
-    for (Direction direction : Direction.values()) {
-      long opposedWatts = direction.getOpposite().getMagnitude(baselineWatts);
-      watts[direction.ordinal()] =
-          Proportions.scaleUp(opposedWatts, uncontrolledCount, reportingCount);
-    }
-    return watts;
+                fleet.getRegion(regionIndex), restrictions.getSetpointLimits(regionIndex, span))
+            .findUncontrolledHomes();
+    return UncontrolledOutput.estimateOutput(
+        homes,
+        homes.count() == 0
+            ? RegionBaseline.ZERO
+            : conditions.findBaseline(regionIndex, span, timeMillis),
+        span);
   }
 
   /** As {@link RegionShares#divideProfile}, with the regions' homes. */
@@ -189,16 +166,17 @@ public final class BookingPlanner {
     if (new ProfilePoints(profile.offsetsMillis(), profile.watts()).isCease()) {
       return Optional.empty();
     }
+    List<UncontrolledOutput> outputs =
+        Arrays.stream(regionIndexes)
+            .mapToObj(index -> estimateUncontrolledOutput(index, profile.getSpan()))
+            .toList();
     return RegionShares.divideProfile(
         profile,
+        outputs.stream().mapToLong(UncontrolledOutput::watts).sum(),
         regionIndexes.length > 1 ? listBaselineWatts(regionIndexes, profile) : new long[0][],
         (direction, durationMillis) -> {
           long[] watts = source.computeWatts(direction, durationMillis);
-          Arrays.setAll(
-              watts,
-              i ->
-                  deductUncontrolledOutput(
-                      regionIndexes[i], direction, profile.startMillis(), watts[i]));
+          Arrays.setAll(watts, i -> outputs.get(i).computeBoundWatts(direction, watts[i]));
           return watts;
         },
         levelWatts);
@@ -219,11 +197,9 @@ public final class BookingPlanner {
     Span span = profile.getSpan();
     List<Supplier<EnergyProjection>> sources = new ArrayList<>();
     List<BatteryLimits> limits = new ArrayList<>();
-    List<long[]> uncontrolledWatts = new ArrayList<>();
     for (int index : regionIndexes) {
       sources.add(prepareProjection(index, span, getTiers(index, index, span)));
       limits.add(restrictions.getLimits(index, span));
-      uncontrolledWatts.add(listUncontrolledWatts(index, span.startMillis()));
     }
     RegionOffer[] offers = new RegionOffer[regionIndexes.length];
     ProvisionalSetpoints[] setpoints = new ProvisionalSetpoints[offers.length];
@@ -231,7 +207,7 @@ public final class BookingPlanner {
         .runIterations(
             offers.length,
             i -> {
-              offers[i] = new RegionOffer(sources.get(i).get(), span, uncontrolledWatts.get(i));
+              offers[i] = new RegionOffer(sources.get(i).get(), span);
               setpoints[i] =
                   new ProvisionalSetpoints(
                       fleet, regionIndexes[i], limits.get(i), span, transferMillis);

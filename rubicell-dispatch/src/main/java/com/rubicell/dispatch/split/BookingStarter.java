@@ -5,6 +5,7 @@ import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.delivery.message.DeliveryKey;
 import com.rubicell.dispatch.restriction.ReserveHolder;
+import com.rubicell.dispatch.restriction.SetpointLimits;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Assignment;
@@ -70,7 +71,13 @@ public final class BookingStarter {
     }
     long assignedEndMillis = assignment.profile().getEndMillis();
     if (assignedEndMillis >= endMillis
-        || timeMillis < Math.min(assignedEndMillis, level.span().endMillis()) - OVERLAP_MILLIS
+        || (timeMillis < Math.min(assignedEndMillis, level.span().endMillis()) - OVERLAP_MILLIS
+            && !SetpointLimits.isEarlyExtensionDue(
+                state,
+                regionIndex,
+                assignedEndMillis,
+                () -> level.getRemainder(timeMillis, endMillis),
+                timeMillis))
         || assignment.profile().dropSegmentsBefore(timeMillis).watts().length
             == InstructionRequest.MAX_POINT_COUNT) {
       return false;

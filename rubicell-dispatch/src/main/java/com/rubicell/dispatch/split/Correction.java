@@ -73,10 +73,13 @@ public record Correction(
     long[] trimWatts = new long[setpointWatts.length];
     for (int point = 0; point < released.length; point++) {
       long missingWatts = level.watts()[point] - setpointWatts[point];
+      // The homes that take no setpoint may be expected to give a level that they do not give yet.
+      long minWatts = Math.min(Math.min(0, releasedWatts), level.watts()[point]);
+      long maxWatts = Math.max(Math.max(0, releasedWatts), level.watts()[point]);
       released[point] =
           setpointWatts[point] == correctedWatts[point]
               ? releasedWatts
-              : Math.clamp(missingWatts, Math.min(0, releasedWatts), Math.max(0, releasedWatts));
+              : Math.clamp(missingWatts, minWatts, maxWatts);
       trimWatts[point] = released[point] - missingWatts;
     }
     return split.withTerms(released, trimWatts);

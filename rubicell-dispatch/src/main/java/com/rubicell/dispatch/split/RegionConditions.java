@@ -23,8 +23,4 @@ public interface RegionConditions {
   default Optional<Measurement> findMeasurement(int regionIndex, long period, long timeMillis) {
     return Optional.empty();
   }
-
-  default int countReportingBatteries(int regionIndex) {
-    return 0;
-  }
 }

@@ -3,6 +3,7 @@ package com.rubicell.dispatch.split;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.schedule.Profile;
+import com.rubicell.dispatch.schedule.UncontrolledOutput;
 import com.rubicell.dispatch.split.Splitter.Infeasible;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +19,10 @@ import java.util.Optional;
 public final class RegionShares {
   /** Computes capacities. The levels fit the last result for each direction. */
   public interface CapacitySource {
-    /** Returns the magnitude of the power that each region can hold for a duration. */
+    /**
+     * Returns the greatest power in {@code direction} that each region can hold for a duration. It
+     * is negative for a region that cannot reach 0 W.
+     */
     long[] computeWatts(Direction direction, long durationMillis);
   }
 
@@ -31,7 +35,7 @@ public final class RegionShares {
 
     /** Returns the available part of the peak, in units of 2^-62. */
     long computeCoverage() {
-      return Proportions.scaleValue(Math.min(sumWatts(), peakWatts), 1L << 62, peakWatts);
+      return Proportions.scaleValue(Math.clamp(sumWatts(), 0, peakWatts), 1L << 62, peakWatts);
     }
 
     /** Limits each region to the part of this peak that it can give to that of {@code other}. */
@@ -43,7 +47,7 @@ public final class RegionShares {
               Math.min(
                   regionWatts[i],
                   Proportions.scaleValue(
-                      Math.min(other.regionWatts[i], other.peakWatts << 16),
+                      Math.clamp(other.regionWatts[i], 0, other.peakWatts << 16),
                       peakWatts,
                       other.peakWatts)));
       return new Supply(direction, peakWatts, durationMillis, watts);
@@ -55,10 +59,19 @@ public final class RegionShares {
   /**
    * Writes the levels to {@code levelWatts[region][point]}, unless it returns a refusal.
    *
+   * @param uncontrolledWatts the sum of the regions' {@link UncontrolledOutput}
    * @param baselineWatts by region and point, or empty
    */
   static Optional<Infeasible> divideProfile(
-      Profile profile, long[][] baselineWatts, CapacitySource source, long[][] levelWatts) {
+      Profile profile,
+      long uncontrolledWatts,
+      long[][] baselineWatts,
+      CapacitySource source,
+      long[][] levelWatts) {
+    Optional<Infeasible> excess = findUncontrolledExcess(profile, uncontrolledWatts, source);
+    if (excess.isPresent()) {
+      return excess;
+    }
     if (Arrays.stream(baselineWatts).flatMapToLong(Arrays::stream).anyMatch(watts -> watts != 0)) {
       long durationMillis = profile.getEndMillis() - profile.startMillis();
       long[] maxWatts = source.computeWatts(Direction.EXPORT, durationMillis);
@@ -92,6 +105,29 @@ public final class RegionShares {
           each -> writeLevels(profile, each.direction(), each.regionWatts(), levelWatts));
     }
     return refusal;
+  }
+
+  /**
+   * Refuses a profile that lies wholly between 0 W and the least output that the homes allow. A
+   * ramp may pass through that range.
+   */
+  private static Optional<Infeasible> findUncontrolledExcess(
+      Profile profile, long uncontrolledWatts, CapacitySource source) {
+    Direction direction = uncontrolledWatts > 0 ? Direction.EXPORT : Direction.IMPORT;
+    long peakWatts = profile.computePeakWatts(direction);
+    if (peakWatts >= Math.abs(uncontrolledWatts)
+        || profile.computePeakWatts(direction.getOpposite()) > 0) {
+      return Optional.empty();
+    }
+    long millis = profile.getEndMillis() - profile.startMillis();
+    long leastWatts = -Arrays.stream(source.computeWatts(direction.getOpposite(), millis)).sum();
+    int sign = direction.getSign();
+    if (peakWatts >= leastWatts) {
+      return Optional.empty();
+    }
+    long mostWatts = Arrays.stream(source.computeWatts(direction, millis)).sum();
+    return Optional.of(
+        new Infeasible(sign * peakWatts, sign * mostWatts, sign * leastWatts, millis));
   }
 
   /**
@@ -166,11 +202,13 @@ public final class RegionShares {
                 new Infeasible(
                     supply.direction().getSign() * supply.peakWatts(),
                     supply.direction().getSign() * supply.sumWatts(),
+                    /* leastWatts= */ 0,
                     supply.durationMillis()));
   }
 
   private static void writeLevels(
-      Profile profile, Direction direction, long[] weights, long[][] levelWatts) {
+      Profile profile, Direction direction, long[] boundWatts, long[][] levelWatts) {
+    long[] weights = Arrays.stream(boundWatts).map(watts -> Math.max(0, watts)).toArray();
     for (int point = 0; point < profile.watts().length; point++) {
       long watts = direction.getMagnitude(profile.watts()[point]);
       if (watts > 0) {

@@ -94,8 +94,11 @@ public final class Splitter {
   /**
    * The signed peak power that was requested, and the most that is available for {@code
    * durationMillis}.
+   *
+   * @param leastWatts the level nearest to 0 W if the request is below it, and otherwise 0
    */
-  public record Infeasible(long requestedWatts, long availableWatts, long durationMillis)
+  public record Infeasible(
+      long requestedWatts, long availableWatts, long leastWatts, long durationMillis)
       implements Result {}
 
   /** A split without its terms, and the accepted level less the released output at its points. */

@@ -286,6 +286,25 @@ final class RestrictionTest {
   }
 
   @Test
+  void keepsTheSharesOfAStepThatShortenedSetpointsDoNotCover() {
+    requireAdded(createLimit("usual", 0, HOUR_MILLIS, 20_000));
+    long startMillis = getTimeMillis() + 5_000;
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.of(startMillis),
+            new int[] {0, 90_000, 91_000, 180_000},
+            new long[] {100, 100, 35_000, 35_000}));
+    requireAdded(createLimit("works", 1_200_000, HOUR_MILLIS, 100));
+    requireAdded(createOptOut("away", 90_000, HOUR_MILLIS, "out-0"));
+    fixture.runForMillis(startMillis + 93_000 - getTimeMillis());
+    assertEquals(35_000, fixture.sumPowerWatts(""));
+  }
+
+  @Test
   void holdsABatteryThatAZoneLimitLeavesWithoutCapacity() {
     TestInverter full = connectHome("in-0", 15_900);
     requireAdded(createLimit("no-export", 0, HOUR_MILLIS, 0));

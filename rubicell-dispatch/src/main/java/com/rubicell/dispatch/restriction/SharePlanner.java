@@ -89,18 +89,28 @@ final class SharePlanner {
   }
 
   /**
-   * A booking that has no setpoints yet needs the shares of the tightest limit during its span, so
-   * no later limit may take them. Setpoints protect their shares themselves.
+   * Only setpoints protect their shares, so the look-ahead stops at the first power that has none.
+   * A booking needs the shares of the tightest limit during its span, and the rest of a running
+   * level those of the limit that follows its setpoints.
    */
   private long findHorizon(Schedule schedule, Direction direction) {
-    return schedule.getLevels(regionIndex).stream()
-        .filter(level -> level.span().endMillis() > timeMillis && !schedule.isAssigned(level))
-        .filter(level -> level.profile().findPeakIndex(direction) >= 0)
-        .mapToLong(level -> level.span().endMillis() - 1)
-        .limit(1)
-        .map(lastMillis -> Math.clamp(lastMillis, timeMillis, timeMillis + LOOK_AHEAD_MILLIS))
-        .findFirst()
-        .orElse(timeMillis + LOOK_AHEAD_MILLIS);
+    long horizonMillis = Span.INFINITE_MILLIS;
+    for (Schedule.Level level : schedule.getLevels(regionIndex)) {
+      long endMillis = level.span().endMillis();
+      if (endMillis <= timeMillis || level.profile().findPeakIndex(direction) < 0) {
+        continue;
+      }
+      if (!schedule.isAssigned(level)) {
+        horizonMillis = endMillis - 1;
+        break;
+      }
+      long assignedEndMillis = assignment.orElseThrow().profile().getEndMillis();
+      if (assignedEndMillis < endMillis) {
+        horizonMillis = assignedEndMillis + RegionRestrictions.TIMING_MARGIN_MILLIS;
+        break;
+      }
+    }
+    return Math.clamp(horizonMillis, timeMillis, timeMillis + LOOK_AHEAD_MILLIS);
   }
 
   /**

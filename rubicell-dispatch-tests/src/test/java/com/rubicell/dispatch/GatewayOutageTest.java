@@ -2,6 +2,7 @@ package com.rubicell.dispatch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.delivery.message.DeliveryCounts;
@@ -12,7 +13,11 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader's answers and accounts while its only gateway cannot reach it. */
 class GatewayOutageTest {
@@ -68,6 +73,45 @@ class GatewayOutageTest {
     fixture.simulation.runUntil(fixture.client::hasQuorum, Duration.ofSeconds(1));
 
     fixture.requireAccepted(fixture.createRequest("next", 1_000, "north"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"550, 1000", "600, 1000", "650, 500"})
+  void leaderWhoseLinkToTheGatewayFlapsHandsOver(int downMillis, int upMillis) {
+    DispatchFixture.Replica leader = fixture.awaitLeader();
+    long startMillis = fixture.simulation.getTimeMillis();
+    dropGatewayLinkWhile(
+        leader,
+        () ->
+            (fixture.simulation.getTimeMillis() - startMillis) % (downMillis + upMillis)
+                < downMillis);
+    fixture.runForMillis(3_000);
+
+    for (int index = 0; index < 100; index++) {
+      fixture.requireAccepted(fixture.createRequest("i" + index, 1_000 + index, "north"));
+      fixture.runForMillis(100);
+    }
+    assertNotEquals(leader, fixture.awaitLeader());
+  }
+
+  @Test
+  void singleInterruptionOfTheGatewaysLinkCausesNoHandover() {
+    DispatchFixture.Replica leader = fixture.awaitLeader();
+    long endMillis = fixture.simulation.getTimeMillis() + 600;
+    dropGatewayLinkWhile(leader, () -> fixture.simulation.getTimeMillis() < endMillis);
+    fixture.runForMillis(5_000);
+
+    assertEquals(leader, fixture.awaitLeader());
+  }
+
+  private void dropGatewayLinkWhile(DispatchFixture.Replica replica, BooleanSupplier isDown) {
+    Set<NodeId> ends = Set.of(replica.environment().getNodeId(), NodeId.of(NodeRole.GATEWAY, 0));
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (source, destination, _) ->
+                !(ends.contains(source) && ends.contains(destination) && isDown.getAsBoolean()));
   }
 
   private void isolateGateway() {

@@ -44,6 +44,7 @@ public final class GatewayDelivery implements EnrolmentView {
   private final BatterySink sink;
   private final long incarnation;
   private final GatewayClock clock;
+  private final GrantMonitor grantMonitor;
   private final List<GatewayRegion> regions = new ArrayList<>();
   private final SessionDirectory sessions = new SessionDirectory();
   private final Attempts attempts = new Attempts();
@@ -73,6 +74,7 @@ public final class GatewayDelivery implements EnrolmentView {
     this.sink = sink;
     incarnation = environment.getRandom().nextLong();
     clock = new GatewayClock(environment, settings);
+    grantMonitor = new GrantMonitor(settings, clock);
     barrierReporter =
         new BarrierReporter(environment, clock, leaderTracker, regions, sink, incarnation);
     examiner = new SessionExaminer(clock, settings.deliveryWindowMillis());
@@ -95,7 +97,8 @@ public final class GatewayDelivery implements EnrolmentView {
         TimeUnit.MILLISECONDS.toNanos(grantIntervalMillis),
         () -> {
           leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::requestGrant);
-          leaderTracker.setServiceMillis(JournalIds.DISPATCH, computeServiceMillis());
+          grantMonitor.advanceTime(grantIntervalMillis);
+          leaderTracker.setServiceMillis(JournalIds.DISPATCH, grantMonitor.computeServiceMillis());
           lookupClient.sendRequest();
           clock.setInputLagMillis(sink.getInputLagMillis());
         });
@@ -309,15 +312,6 @@ public final class GatewayDelivery implements EnrolmentView {
     }
   }
 
-  /** Half of a stale grant's age is left out, because it includes the waits between requests. */
-  private int computeServiceMillis() {
-    int windowMillis = settings.deliveryWindowMillis();
-    int ageMillis = clock.getGrantAgeMillis();
-    return clock.hasReceivedGrant() && ageMillis > windowMillis / 2
-        ? Math.min(ageMillis, windowMillis) / 2
-        : 0;
-  }
-
   private void requestGrant(NodeId leader) {
     environment.send(
         leader,
@@ -374,6 +368,7 @@ public final class GatewayDelivery implements EnrolmentView {
       barrierReporter.setAppliedIndex(appliedIndex);
     }
     update.grant().ifPresent(clock::acceptGrant);
+    update.grant().ifPresent(grant -> grantMonitor.recordGrant(grant.term()));
     update.grant().ifPresent(grant -> barrierReporter.setTerm(grant.term()));
     update.grant().ifPresent(grant -> barrierReporter.setPassive(grant.isStraggler()));
     if (update.feedId() > feedId) {

@@ -18,6 +18,8 @@ public final class OutageDetector {
   private long sinceTimeoutMillis;
   private long outageMillis;
   private boolean hasFailed;
+  private boolean hasResumed;
+  private boolean isRecurring;
 
   /** {@code failureMillis} is the length of an outage from which {@link #hasFailed} holds. */
   public OutageDetector(ClusterSettings settings, long failureMillis) {
@@ -31,6 +33,7 @@ public final class OutageDetector {
   }
 
   public void recordService() {
+    hasResumed = hasOutage();
     sinceServiceMillis = 0;
   }
 
@@ -43,16 +46,24 @@ public final class OutageDetector {
     }
     if (isTimedOut()) {
       sinceTimeoutMillis = 0;
+      isRecurring |= hasResumed;
       outageMillis = Math.max(outageMillis, timeoutMillis);
       hasFailed = outageMillis >= failureMillis;
     } else if (sinceTimeoutMillis >= RECOVERY_TIMEOUT_COUNT * timeoutMillis) {
       outageMillis = 0;
       hasFailed = false;
+      hasResumed = false;
+      isRecurring = false;
     }
   }
 
   public boolean hasOutage() {
     return outageMillis > 0;
+  }
+
+  /** Returns whether the present outage has had a timeout, then service, and another timeout. */
+  public boolean isRecurring() {
+    return isRecurring;
   }
 
   boolean isTimedOut() {

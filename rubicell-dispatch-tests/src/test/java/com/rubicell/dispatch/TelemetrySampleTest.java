@@ -42,6 +42,14 @@ class TelemetrySampleTest {
   }
 
   @Test
+  void storedEnergyLeavesOutAnImpossibleCharge() {
+    inverters.getFirst().chargeWattHours = 7_001_000;
+    cluster.runForMillis(5_000);
+
+    assertEquals(9 * 7_001, awaitSample().regions().getFirst().storedWattHours());
+  }
+
+  @Test
   void samplesEverySecondWithAllBatteriesThroughChangesOfLeader() {
     long firstSecond = awaitSample().getSecond();
     for (int i = 1; i <= 20; i++) {

@@ -266,8 +266,7 @@ public final class BatterySession {
       return RegionAvailability.SLOW_LINK;
     }
 
-    long ratedWattHours = (long) enrolment.capacityWattHours() + enrolment.reserveWattHours();
-    if (100L * stateOfChargeWattHours > MAX_CHARGE_PERCENT * ratedWattHours) {
+    if (!hasPossibleCharge()) {
       return RegionAvailability.NOT_DELIVERING;
     }
     long level =
@@ -281,6 +280,11 @@ public final class BatterySession {
             ? Math.min(link.getLinkClass(), RegionAvailability.MARGINAL_LINK_CLASS)
             : link.getLinkClass(),
         Math.clamp(level, 0, RegionAvailability.CHARGE_LEVEL_COUNT - 1));
+  }
+
+  boolean hasPossibleCharge() {
+    long ratedWattHours = (long) enrolment.capacityWattHours() + enrolment.reserveWattHours();
+    return 100L * stateOfChargeWattHours <= MAX_CHARGE_PERCENT * ratedWattHours;
   }
 
   /** Returns whether under half of the lowest charge level remains above the owner's reserve. */

@@ -29,6 +29,9 @@ abstract class FailureDetector extends MeterFilter {
   /** The furthest that the output has come in the setpoint's direction during this count. */
   private int progressWatts;
 
+  /** The energy above the allowed output since the longest dead time, of a meter with steps. */
+  private int excessJoules;
+
   private boolean hasEarlierFailure;
   private byte failedLimits;
   private byte remainingReportSeconds;
@@ -43,13 +46,22 @@ abstract class FailureDetector extends MeterFilter {
     boolean isHeld = setpointWatts != ResponseMonitor.RELEASED;
     long magnitude = isHeld ? Math.abs((long) setpointWatts) : 0;
     long sign = isHeld ? Integer.signum(setpointWatts) : 0;
+    long allowedWatts = magnitude < MIN_WATTS ? 0 : 2 * magnitude + 5 * MIN_WATTS;
+    remainingReportSeconds = (byte) Math.max(0, remainingReportSeconds - 1);
+    if (isUnmoved
+        && stepJoules != 0
+        && hasOutput
+        && !hasEarlierFailure
+        && (allowedWatts == 0 || (sign > 0 ? minWatts : -maxWatts) > allowedWatts)) {
+      countExcess(Math.abs((long) joules) - allowedWatts);
+      return;
+    }
     // One high reading may be the step of a meter.
     boolean isFailing =
         magnitude < MIN_WATTS
             ? isUnmoved && !ResponseMonitor.isStandby(joules)
             : 10 * sign * joules < magnitude
-                || Math.min(sign * joules, sign * previousJoules) > 2 * magnitude + 5 * MIN_WATTS;
-    remainingReportSeconds = (byte) Math.max(0, remainingReportSeconds - 1);
+                || Math.min(sign * joules, sign * previousJoules) > allowedWatts;
     if (!isFailing) {
       resetFailureCount();
       hasEarlierFailure &= !isHeld;
@@ -67,13 +79,26 @@ abstract class FailureDetector extends MeterFilter {
     if (joules != 0 || failedSeconds > Math.min(responseSeconds, MAX_DEAD_TIME_SECONDS)) {
       overdueJoules = Math.min(MIN_FAILED_JOULES, overdueJoules + missingJoules);
     }
+    reportIfFailed(
+        sign * joules < magnitude
+            ? PowerLimits.createFailed((int) sign)
+            : PowerLimits.FAILED_IN_BOTH_DIRECTIONS);
+  }
+
+  /** No single reading of a meter with steps shows an output that stays too high, or its end. */
+  private void countExcess(long joules) {
+    if (++failedSeconds > MAX_DEAD_TIME_SECONDS) {
+      excessJoules = Math.clamp(excessJoules + joules, -MAX_JOULES, MAX_JOULES);
+    }
+    overdueJoules = excessJoules > stepJoules * 10 / 9 ? MIN_FAILED_JOULES : 0;
+    reportIfFailed(PowerLimits.FAILED_IN_BOTH_DIRECTIONS);
+  }
+
+  private void reportIfFailed(byte limits) {
     if (hasFailed()) {
       ignoresCommands = true;
       remainingReportSeconds = REPORT_SECONDS;
-      failedLimits =
-          sign * joules < magnitude
-              ? PowerLimits.createFailed((int) sign)
-              : PowerLimits.FAILED_IN_BOTH_DIRECTIONS;
+      failedLimits = limits;
     }
   }
 
@@ -103,6 +128,7 @@ abstract class FailureDetector extends MeterFilter {
     failedSeconds = 0;
     failedJoules = 0;
     overdueJoules = 0;
+    excessJoules = 0;
   }
 
   /** Returns the directions in which the battery has proved not to follow, as power limits. */

@@ -67,7 +67,7 @@ final class RegionTotals {
     if (hasReading) {
       meteredWatts += session.meteredWatts;
       reportingBatteryCount++;
-      storedWattHours += session.stateOfChargeWattHours;
+      storedWattHours += session.hasPossibleCharge() ? session.stateOfChargeWattHours : 0;
       readingTimeSum += session.readingMillis;
     }
     if (RegionAvailability.isAvailable(table.states[session.row])) {

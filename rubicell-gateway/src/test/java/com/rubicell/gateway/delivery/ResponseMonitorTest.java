@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResponseMonitorTest {
   private final ResponseMonitor monitor = new ResponseMonitor();
   private long second;
+  private int uncountedJoules;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 20, 45})
@@ -66,6 +67,38 @@ class ResponseMonitorTest {
     assertEquals(
         commandWatts < 0 ? PowerLimits.createFailed(-1) : PowerLimits.FAILED_IN_BOTH_DIRECTIONS,
         monitor.getFailedLimits());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600, 2500, 0, 55", "36000, 4000, 0, 70", "36000, 4000, 500, 90"})
+  void flagsAnInverterThatKeepsItsOutputBehindAMeterWithSteps(
+      int stepJoules, int watts, int commandWatts, int detectionSeconds) {
+    recordReadings(20, 0, ResponseMonitor.RELEASED);
+    recordSteps(120, stepJoules, watts, watts);
+    int command = commandWatts == 0 ? ResponseMonitor.RELEASED : commandWatts;
+
+    recordSteps(detectionSeconds, stepJoules, watts, command);
+
+    assertEquals(PowerLimits.FAILED_IN_BOTH_DIRECTIONS, monitor.getFailedLimits());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3600, 2500, 0, 0",
+    "36000, 4000, 0, 0",
+    "36000, 4000, 500, 500",
+    "36000, 300, 0, 0",
+    "36000, -300, 0, -20"
+  })
+  void doesNotFlagALateReductionBehindAMeterWithSteps(
+      int stepJoules, int watts, int commandWatts, int finalWatts) {
+    recordReadings(20, 0, ResponseMonitor.RELEASED);
+    recordSteps(434, stepJoules, watts, watts);
+    int command = commandWatts == 0 ? ResponseMonitor.RELEASED : commandWatts;
+    for (int elapsed = 0; elapsed < 300; elapsed++) {
+      recordSteps(1, stepJoules, elapsed < 45 ? watts : finalWatts, command);
+      assertEquals(PowerLimits.NONE, monitor.getFailedLimits(), "second " + elapsed);
+    }
   }
 
   @Test
@@ -144,6 +177,15 @@ class ResponseMonitorTest {
     recordReadings(5, 0, 0);
     recordReadings(45, 0, 3_000);
     assertEquals(PowerLimits.NONE, monitor.getFailedLimits());
+  }
+
+  private void recordSteps(int readingCount, int stepJoules, int watts, int commandWatts) {
+    for (int i = 0; i < readingCount; i++) {
+      uncountedJoules += watts;
+      int joules = uncountedJoules / stepJoules * stepJoules;
+      uncountedJoules -= joules;
+      recordReadings(1, joules, commandWatts);
+    }
   }
 
   private void recordReadings(int readingCount, int joules, int commandWatts) {

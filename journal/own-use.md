@@ -31,20 +31,44 @@ on a saturated machine. No cluster of that size has run with this change.
 | Copy every region's table for the worker | Leader's node | 1.1 to 4.5 ms | Only changed regions: about a tenth a second at the full rate, and all at an election |
 | Sum the held 80% of every region | Leader's node | 2.3 to 2.5 ms | Once or twice a second |
 | Sum every copied table by state | Worker | 9.2 to 9.8 ms | As the copies |
-| Take 200,000 reported values | Worker | 13 to 21 ms | 67,000 a second, plus the large changes |
+| Take 200,000 reported values | Worker | 13 to 21 ms | From 67,000 a second, and about 400,000 if every home keeps changing a little |
 | Take 200,000 changes between held and released | Worker | 44 to 70 ms | As often as splits change batteries |
 | Encode 20,000 values | Worker | 1.4 to 6.0 ms | At most once a second |
 
 20,000 random values of up to 3 kW take 43 KB, so the journal grows by at most about 3.7 GB a day. A snapshot grows by 4 bytes a battery. A split with unequal homes
 may need up to two more drafts, and every draft one sum of its held batteries; that was not timed.
 
+In simulated time, 1,000 field batteries with homes held 32 random levels under 8 new seeds. A third of the meters had steps of 1 Wh, and 1% of the inverters were stuck. Each build ran once.
+
+| Build | Error of 288 windows from 30 s: p50; p99; maximum, % | From 20 to 30 s: p50; maximum, % | Re-splits a minute |
+|---|---|---|---|
+| The last release | 0.08; 0.63; 0.96 | 0.22; 0.95 | 8.5 |
+| With the table, and the longer waits for ramps and late responses | 0.09; 0.61; 1.33 | 0.31; 1.76 | 10.2 |
+
 ## Details that decided the result
 
 - **The split says which batteries are held,** and not the gateways, whose view is 1 to 2 s old. The output with no battery held is the same in both views, so no delay has to be guessed.
 - **The sums carry the copy of the table that they were computed from.** With the applied table instead, a value that had just changed would be added and subtracted with different results.
-- **An offline home counts for as long as it is enrolled.** The loop had dropped it after 45 s. Settlement assumes the same value, so an exact fleet is charged nothing.
 - **A held battery's last value is sent at once.** It does not change again, and would otherwise arrive up to 30 s later and cause a re-split.
 - **A new leader starts from the journaled term** until a gateway reports, which saves a re-split of every region at each failover.
+
+- **Small changes need a short interval too.** With only changes of an eighth sent before the 30 s cycle, a rolling restart moved a region of 40 homes by 2.8%.
+
+## Offline homes
+
+The first version counted an offline home for as long as it was enrolled, and reported it as delivered. A model acting as a tester switched off 5 of 20 batteries, and a level of 20 kW gave
+10 kW with no shortfall. The last release had dropped such homes after 45 s.
+
+No timeout is right for both causes. A battery that has lost its link and one that is switched off look the same until the first returns with its readings.
+
+| After a short timeout | Switched off | Only the link is lost |
+|---|---|---|
+| Keep the value everywhere | The output is short by it. The change from the baseline, and the pay, are right | All is right |
+| Drop it everywhere | All is right | The output is too high by it, and its late readings are paid as delivery. A payee could cause that |
+| Drop it from the loop only | The output is right, and settlement charges or pays the difference | The output is too high, and settled as such |
+
+The first row is kept, because only it never gives wrong money. `shortfall_w` no longer counts an offline home, so the operator sees the doubt. `OwnUseExpirer` drops the value
+at a period's end once the operator has excluded that battery, or after 12 hours offline, so that dead batteries do not accumulate. A link outage of over 12 hours then has the second row's error.
 
 ## Wrong guesses
 

@@ -105,7 +105,45 @@ class OwnUseTest {
     instructPower(60_000);
 
     assertOutputHolds(50_000, 2, 20);
-    assertEquals(0, fixture.listRegions().getFirst().shortfallWatts());
+    assertEquals(10_000, fixture.listRegions().getFirst().shortfallWatts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void dropsTheHomeOfAnOfflineBatteryThatIsExcluded(boolean isExcluded) {
+    fixture.importRows(DispatchFixture.createRows("north", 2), false);
+    for (int index = 0; index < 2; index++) {
+      inverters.add(new TestInverter());
+      inverters.getLast().homeWatts = 1_000;
+    }
+    reconnectHomes();
+    fixture.runForMillis(12_000);
+    fixture.disconnectBattery("north-1");
+    inverters.removeLast();
+
+    if (isExcluded) {
+      fixture.runCommand(
+          new DispatchRequest.ChangeBatteries(
+              "administrator:test", DispatchRequest.BatteryAction.EXCLUDE, List.of("north-1")));
+    }
+    fixture.runForMillis(2_000L * DispatchFixture.PERIOD_SECONDS);
+    instructPower(4_000);
+
+    assertOutputHolds(isExcluded ? 4_000 : 3_000, 2, 10);
+  }
+
+  @Test
+  void reportsAValueThatHasChangedByLessThanAStepWithinSeconds() {
+    connectHomes(_ -> 900);
+    inverters.forEach(inverter -> inverter.homeWatts = 980);
+    fixture.runForMillis(9_000);
+    instructPower(60_000);
+    fixture.runForMillis(1_000);
+
+    fixture.restartGateway();
+    reconnectHomes();
+
+    assertOutputHolds(60_000, 1, 20);
   }
 
   /** Full batteries cannot offset homes that draw power, and empty ones not those with panels. */

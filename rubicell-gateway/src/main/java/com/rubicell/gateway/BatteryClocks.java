@@ -47,7 +47,7 @@ public final class BatteryClocks {
   boolean recordReading(
       DeviceConnection source, BatterySession session, long second, long journalSecond) {
     boolean isOnTime = isOnTime(second, journalSecond);
-    session.recordReadingTime(isOnTime);
+    session.recordReadingTime(second, journalSecond, isOnTime);
     DeviceConnection subscriber = source.getDevice().findSubscriber();
     if (subscriber != null
         && (second > journalSecond || GatewayDelivery.isLate(second, journalSecond))) {

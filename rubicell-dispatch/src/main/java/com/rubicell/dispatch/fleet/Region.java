@@ -171,17 +171,6 @@ public final class Region {
     return ownUse;
   }
 
-  /** Returns the own use of the offline batteries, which are assumed to serve their homes. */
-  public long sumOfflineOwnUseWatts() {
-    long watts = 0;
-    for (int offset = reachableOffsets.nextClearBit(0);
-        offset < offsetCount;
-        offset = reachableOffsets.nextClearBit(offset + 1)) {
-      watts += states[offset] == RegionAvailability.OFFLINE ? ownUse.getWatts(offset) : 0;
-    }
-    return watts;
-  }
-
   /** Skips a battery that has left since the leader created the entry. */
   void applyOwnUse(OwnUseEntry.Region changes) {
     int[] offsets = IntColumn.decode(changes.offsets());

@@ -80,7 +80,6 @@ final class TelemetrySampler {
             + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
                 ? telemetry.output().uninstructedWatts()
                     + telemetry.ownUse().getWatts(OwnUseState.UNMETERED)
-                    + region.sumOfflineOwnUseWatts()
                 : 0);
     long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
     long shortfallWatts =

@@ -68,6 +68,11 @@ public final class BatterySession {
   private long onTimeUntilMillis;
   private long skewedUntilMillis;
 
+  /** The low 32 bits of the last timely reading's second, and the least delay of one since. */
+  private int onTimeSecond;
+
+  private int queueDelaySeconds;
+
   private byte declaredLimits;
   private long expectedStatusMillis;
 
@@ -142,13 +147,26 @@ public final class BatterySession {
     return handle;
   }
 
-  /** Records whether a live reading's second was near journal time. */
-  public void recordReadingTime(boolean isOnTime) {
+  /**
+   * Records whether a live reading's second was near journal time. Late ones that continue a timely
+   * series, and keep gaining on journal time, come from a queue and show no wrong clock.
+   */
+  public void recordReadingTime(long second, long journalSecond, boolean isOnTime) {
+    int delaySeconds = Math.clamp(journalSecond - second, -1, Integer.MAX_VALUE);
     if (isOnTime) {
       onTimeUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
-    } else {
-      skewedUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
+      onTimeSecond = (int) second;
+      queueDelaySeconds = Integer.MAX_VALUE;
+      return;
     }
+    boolean mayBeQueued = onTimeSecond != 0 && (int) second - onTimeSecond > 0 && delaySeconds > 0;
+    if (!mayBeQueued) {
+      onTimeSecond = 0;
+    } else if (delaySeconds < queueDelaySeconds) {
+      queueDelaySeconds = delaySeconds;
+      onTimeUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
+    }
+    skewedUntilMillis = statusMillis + SILENCE_TIMEOUT_MILLIS;
   }
 
   public boolean hasReported() {

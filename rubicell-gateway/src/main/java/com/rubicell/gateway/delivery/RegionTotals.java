@@ -34,6 +34,9 @@ final class RegionTotals {
   /** A change of own use by this fraction, and by the least setpoint, is reported at once. */
   private static final int OWN_USE_STEP_DIVISOR = 8;
 
+  /** A change by that fraction of such a step is reported within this time. */
+  private static final int SMALL_STEP_INTERVAL_SECONDS = 5;
+
   long meteredWatts;
   int reportingBatteryCount;
   long belowReserveWattHours;
@@ -134,16 +137,17 @@ final class RegionTotals {
 
   private void addOwnUseIfDue(BatterySession session, long journalTimeMillis) {
     ResponseMonitor monitor = session.monitor;
-    // A held battery's value is final.
+    long phase = journalTimeMillis / 1000 + session.offset;
     long stepWatts =
-        monitor.isHeld
-            ? 1
-            : Math.max(
-                ResponseMonitor.MIN_WATTS, Math.abs(monitor.homeWatts) / OWN_USE_STEP_DIVISOR);
-    // The first value is far from OwnUseTable.UNKNOWN.
+        Math.max(ResponseMonitor.MIN_WATTS, Math.abs(monitor.homeWatts) / OWN_USE_STEP_DIVISOR);
+    if (phase % SMALL_STEP_INTERVAL_SECONDS == 0) {
+      stepWatts /= OWN_USE_STEP_DIVISOR;
+    }
+    // The first value is far from OwnUseTable.UNKNOWN, and a held battery's value is final.
+    long changeWatts = Math.abs((long) monitor.homeWatts - table.reportedOwnUse[session.row]);
     if (monitor.hasHomePower
-        && (Math.abs((long) monitor.homeWatts - table.reportedOwnUse[session.row]) >= stepWatts
-            || (journalTimeMillis / 1000 + session.offset) % OWN_USE_INTERVAL_SECONDS == 0)) {
+        && (changeWatts >= (monitor.isHeld ? 1 : stepWatts)
+            || phase % OWN_USE_INTERVAL_SECONDS == 0)) {
       table.reportedOwnUse[session.row] = monitor.homeWatts;
       ownUseRows.add(session.row);
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.battery.StatusExtension;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -12,6 +13,8 @@ import com.rubicell.testkit.Simulation;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionExaminerTest {
   private static final ClusterSettings SETTINGS =
@@ -58,6 +61,24 @@ class SessionExaminerTest {
       first = attachBattery(0);
     }
     assertEquals(0, examiner.examineRemainingSessions(region, 1));
+  }
+
+  /** In each second, the battery sends {@code readingCount} readings, at first 100 s late. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "5, false"})
+  void tellsAQueueOfReadingsFromASlowClock(int readingCount, boolean isSkewed) {
+    BatterySession session = attachBattery(0);
+    long second = 1_000;
+    session.recordReadingTime(second, second + 1, true);
+
+    for (int elapsedSeconds = 100; elapsedSeconds < 110; elapsedSeconds++) {
+      session.recordStatus(8000, StatusExtension.NONE, 1000L * elapsedSeconds);
+      for (int i = 0; i < readingCount; i++) {
+        session.recordReadingTime(++second, 1_000 + elapsedSeconds, false);
+      }
+    }
+
+    assertEquals(isSkewed, session.computeAvailability(109_000) == RegionAvailability.CLOCK_SKEW);
   }
 
   /** Returns a session that has been online for long enough to be no other gateway's. */

@@ -1,5 +1,9 @@
 package com.rubicell.node.restore;
 
+import java.util.Map;
+import com.rubicell.journal.EntryHeader;
+import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.history.RebuiltInputs;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.Receipt;
 import com.rubicell.attestation.TrustFile;
@@ -119,7 +123,9 @@ public final class ClusterRestorer {
   public RestoreReport checkRestore() throws IOException {
     try (var locks = new NodeLocks()) {
       locks.acquireLocks(cluster, /* createsFiles= */ false);
-      return rebuildJournals(_ -> List.of());
+      RestoreReport report = rebuildJournals(_ -> List.of());
+      var _ = rebuildInputs();
+      return report;
     } finally {
       history.closeFiles();
     }
@@ -130,6 +136,10 @@ public final class ClusterRestorer {
       locks.acquireLocks(cluster, /* createsFiles= */ true);
       try (var stagingArea = new StagingArea(oldCluster, cluster)) {
         RestoreReport report = rebuildJournals(stagingArea::createSeeders);
+        RebuiltInputs inputs = rebuildInputs();
+        for (NodeId settler : settings.getSettlers()) {
+          inputs.writeFiles(cluster.getDataDirectory(settler));
+        }
         if (hasEmptyArchive()) {
           ArchiveSetup.createOwnArchives(cluster, settings.getSettlers(), cluster.root());
         }
@@ -139,6 +149,10 @@ public final class ClusterRestorer {
     } finally {
       history.closeFiles();
     }
+  }
+
+  private RebuiltInputs rebuildInputs() throws IOException {
+    return new RebuiltInputs(history, journalId -> journals.get(journalId).openMerger());
   }
 
   private ClusterConfiguration createConfiguration(RestoreReport.Journal dispatch) {
@@ -305,6 +319,15 @@ public final class ClusterRestorer {
       }
     }
     recordUsedEpoch(history.findLastSpoolEpoch(journalId), "a settler's spool");
+    if (!replicas.isEmpty()
+        && replicas.stream().noneMatch(SurvivingReplica::hasRun)
+        && history.findLastSpoolEpoch(JournalIds.DISPATCH) < replicas.getFirst().epoch()) {
+      SurvivingReplica restored = replicas.getFirst();
+      for (Map.Entry<String, EntryHeader> spooled :
+          history.findLastSpooledHeaders(journalId, restored.epoch()).entrySet()) {
+        restored.requireRestoredEntry(spooled.getKey(), spooled.getValue());
+      }
+    }
     journals.add(new RecoveredJournal(journalId, history, snapshots, replicas));
     journals.getLast().scanTail(consumer);
     journals.getLast().requireLatestHistory(previousEpoch);

@@ -424,7 +424,7 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
   }
 
   /** Signed entries take precedence, then committed ones, then the most up-to-date log. */
-  private JournalMerger openMerger() {
+  JournalMerger openMerger() {
     var sources = new ArrayList<>(history.openSignedSources(journalId));
     replicas.forEach(replica -> sources.add(replica.openCommittedEntries()));
     sources.addAll(history.openUnsignedSources(journalId, getReplicaEpoch()));

@@ -1,5 +1,6 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.StoredLog;
 import com.rubicell.journal.JournalIds;
@@ -144,16 +145,31 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
             .readEntry(last.index())
             .filter(entry -> entry.header().computeHash().equals(last.hash()))
             .isEmpty()) {
-      throw new IOException(
-          dataDirectory
-              + " holds entry "
-              + last.index()
-              + " of epoch "
-              + epoch
-              + ", which the restore to epoch "
-              + restored.epoch
-              + " lacks. If no node has run since that restore, put the other replicas' data.before-restore-* directories in place of their data, and remove the data of those without one. Otherwise move this directory aside");
+      throw restored.createOmissionError(dataDirectory.toString(), last.index());
     }
+  }
+
+  /**
+   * Throws if the restore that wrote this log ended before {@code spooled}. It keeps each entry's time,
+   * but not always its hash or index, and ends with an entry of its own.
+   */
+  void requireRestoredEntry(String store, EntryHeader spooled) throws IOException {
+    long lastIndex = log.getLastBoundary().index();
+    if (log.readEntry(lastIndex - 1)
+        .map(entry -> entry.header().timeMillis() < spooled.timeMillis())
+        .orElse(spooled.index() >= lastIndex)) {
+      throw createOmissionError(store, spooled.index());
+    }
+  }
+
+  private IOException createOmissionError(String directory, long index) {
+    return new IOException(
+        directory
+            + " holds entry "
+            + index
+            + " of an earlier epoch, which the restore to epoch "
+            + epoch
+            + " lacks. If no node has run since that restore, put the other replicas' data.before-restore-* directories in place of their data, and remove the data of those without one. Otherwise move this directory aside");
   }
 
   String describeEarlierEpoch() {

@@ -1,5 +1,8 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.verifier.bundle.SealFiles;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -349,6 +352,48 @@ class RestoreArchiveTest extends RestoreFixture {
     assertRefused("pass --accept-gaps");
     assertEquals(
         dispatchLog.size(), createRestorer(true).checkRestore().journals().getFirst().lastIndex());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal-1.headers", "journal-1-period-%s.payloads", "seal.entries"})
+  void givesTheSettlersADamagedFileThatAnOpenPeriodNeeds(String name) throws IOException {
+    String path = "seals/3/" + name.replace("%s", Long.toString(archiveEarlyReadings()));
+    Path file = getArchive().rootDirectory().resolve(path);
+    byte[] expected = Files.readAllBytes(file);
+    flipBit(file, expected.length - 1);
+    writeReplica("metering-0-0", shardLog, shardLog.size());
+
+    openRestorer().restoreCluster();
+
+    for (NodeId settler : settings.getSettlers()) {
+      assertArrayEquals(expected, Files.readAllBytes(cluster.getDataDirectory(settler).resolve(path)));
+    }
+  }
+
+  @Test
+  void refusesToContinueASealWhoseReadingsOfAnOpenPeriodAreLost() throws IOException {
+    Path archive = getArchive().rootDirectory();
+    flipBit(archive.resolve(SealFiles.getPayloadsPath(3, SHARD, archiveEarlyReadings())), 0);
+
+    assertFailure("move the manifests of seal 3", () -> createRestorer(true).checkRestore());
+
+    Files.delete(archive.resolve("manifests/0000000003.json"));
+    Files.delete(archive.resolve("manifests/0000000004.json"));
+    RestoreReport report = createRestorer(true).restoreCluster();
+    assertEquals(List.of(3L, 4L), report.annulledSeals());
+    assertEquals(shardLog.size(), report.journals().get(SHARD).lastIndex());
+  }
+
+  /** Archives four seals, and returns a later period of which the third has readings. */
+  private long archiveEarlyReadings() throws IOException {
+    long period = settings.settlementStartSecond() / settings.periodSeconds() + 9;
+    appendReadings(0);
+    appendEntry(shardLog, SHARD, 1, ReadingBatch.ENTRY_TYPE, period, shardLog.getLast().payload());
+    appendReadings(0);
+    appendSeal(3);
+    appendSeal(4);
+    publishSeals(getArchive().rootDirectory());
+    return period;
   }
 
   /** A listing is a request for its directory, and can fail as one. */

@@ -297,7 +297,7 @@ abstract class RestoreFixture {
             period,
             period,
             List.of(createCut(dispatchLog), createCut(shardLog)),
-            new long[] {period},
+            LongStream.concat(LongStream.of(period), shardLog.stream().mapToLong(entry -> entry.header().period()).filter(later -> later > period)).distinct().toArray(),
             false,
             Digest.ZERO));
   }

@@ -209,6 +209,23 @@ class RestoreSpoolTest extends RestoreFixture {
     assertBothLogsAreRestored();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesToIgnoreASpoolThatWasFoundAfterARestore(boolean isDispatchLonger) throws IOException {
+    appendReadings(0);
+    startSpool(dispatchLog, shardLog);
+    openRestorer().restoreCluster();
+    assertEquals(3, openRestorer().checkRestore().epoch());
+    if (isDispatchLonger) {
+      enrolBattery(1, List.of());
+    } else {
+      appendReadings(0);
+    }
+    startSpool(dispatchLog, shardLog);
+
+    assertFailure("which the restore to epoch 2 lacks", () -> openRestorer().checkRestore());
+  }
+
   @Test
   void countsTheJournalOfAnAddedShardBeforeItsFirstSeal() throws IOException {
     appendEntry(dispatchLog, 1, new ShardAddition("test", 1));

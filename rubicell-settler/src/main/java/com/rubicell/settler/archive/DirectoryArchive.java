@@ -78,7 +78,7 @@ public record DirectoryArchive(Path rootDirectory, boolean bypassesCache) implem
    * @throws DamagedFileException without changing {@code path}, if the content is not {@code
    *     expected}
    */
-  void writeFile(String path, InputStream content, Optional<StoredFile> expected)
+  public void writeFile(String path, InputStream content, Optional<StoredFile> expected)
       throws IOException {
     storeFile(path, content, expected, /* replacesFile= */ true);
   }

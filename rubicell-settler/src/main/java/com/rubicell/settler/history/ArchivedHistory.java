@@ -1,5 +1,7 @@
 package com.rubicell.settler.history;
 
+import com.rubicell.journal.EntryHeader;
+import java.util.function.BinaryOperator;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.journal.Entry;
@@ -124,6 +126,25 @@ public final class ArchivedHistory {
                     .isPresent());
   }
 
+  /** Returns, by the name of its store, the last intact entry of each spool before {@code epoch}. */
+  public Map<String, EntryHeader> findLastSpooledHeaders(int journalId, int epoch) {
+    var headerByStore = new TreeMap<String, EntryHeader>();
+    for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
+      if (spool.epoch() < epoch) {
+        spool
+            .openRange()
+            .findLastIntactHeader()
+            .ifPresent(
+                header ->
+                    headerByStore.merge(
+                        spool.store().toString(),
+                        header,
+                        BinaryOperator.maxBy(Comparator.comparingLong(EntryHeader::index))));
+      }
+    }
+    return headerByStore;
+  }
+
   /** Returns a store whose spool has no epoch, and has another entry than {@code hashByIndex}. */
   public Optional<String> findConflictingSpoolWithoutEpoch(
       int journalId, Map<Long, Digest> hashByIndex) {
@@ -210,7 +231,7 @@ public final class ArchivedHistory {
     return lastIndex;
   }
 
-  private long getSignedSealNumber() {
+  long getSignedSealNumber() {
     return lastSignedSeal.map(seal -> seal.seal().number()).orElse(0L);
   }
 
@@ -329,7 +350,7 @@ public final class ArchivedHistory {
         .anyMatch(copy -> copy.getHeader().equals(seal.getHeader()));
   }
 
-  private Optional<StoredSeal> findSeal(long sealNumber) {
+  Optional<StoredSeal> findSeal(long sealNumber) {
     return streamSealCopies(sealNumber).findFirst();
   }
 
@@ -378,7 +399,7 @@ public final class ArchivedHistory {
     return missingSeals;
   }
 
-  private static long getCutIndex(List<Long> cutIndexes, int journalId) {
+  static long getCutIndex(List<Long> cutIndexes, int journalId) {
     return journalId < cutIndexes.size() ? cutIndexes.get(journalId) : 0;
   }
 
@@ -389,6 +410,16 @@ public final class ArchivedHistory {
       }
     }
     return true;
+  }
+
+  /** Returns a store that has {@code file} with its digest. */
+  Optional<ListableSource> findIntactCopy(StoredFile file) throws IOException {
+    for (ListableSource store : stores) {
+      if (store.hasIntactFile(file)) {
+        return Optional.of(store);
+      }
+    }
+    return Optional.empty();
   }
 
   private boolean hasFile(String path) throws IOException {
@@ -427,7 +458,7 @@ public final class ArchivedHistory {
    * Returns empty only if every copy is absent or damaged. An intact manifest that the trust file
    * rejects is an error, because the trust file may be outdated.
    */
-  private Optional<SealManifest> findManifest(long sealNumber, Consumer<IOException> damageListener)
+  Optional<SealManifest> findManifest(long sealNumber, Consumer<IOException> damageListener)
       throws IOException {
     IOException firstError = null;
     for (ListableSource store : stores) {

@@ -101,6 +101,16 @@ final class StoredRange {
     return findHeader(index).map(header -> new Entry(header, findPayload(header)));
   }
 
+  Optional<EntryHeader> findLastIntactHeader() {
+    try {
+      return headers.listHeaders().reversed().stream()
+          .filter(header -> readEntry(header.index()).filter(Entry::isPayloadIntact).isPresent())
+          .findFirst();
+    } finally {
+      closeFiles();
+    }
+  }
+
   Optional<EntryHeader> findHeader(long index) {
     return headers.findHeader(index);
   }

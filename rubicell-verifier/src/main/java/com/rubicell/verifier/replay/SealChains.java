@@ -9,7 +9,7 @@ import java.util.Optional;
  * Decides which seals have a chain file, so that a late correction's bundle does not need a file
  * for each seal since its period. journal/corrections-and-bundle-size.md derives the constants.
  */
-final class SealChains {
+public final class SealChains {
   /** A seal whose number is a multiple of this has a chain file. */
   static final int INTERVAL = 32;
 
@@ -19,7 +19,7 @@ final class SealChains {
   private SealChains() {}
 
   /** Returns the last seal up to {@code sealNumber} that may have a chain file, or 0. */
-  static long findLastChainSeal(long sealNumber) {
+  public static long findLastChainSeal(long sealNumber) {
     return sealNumber - sealNumber % INTERVAL;
   }
 

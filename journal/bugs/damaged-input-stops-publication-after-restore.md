@@ -13,6 +13,8 @@ An open period needs its entries in earlier seals, and seals are published in or
 `RebuiltInputs` checks the ranges that the carried state names, and the seal files that the next chain needs. It rebuilds a damaged one from the surviving entries into the settlers' directories. If that is impossible,
 the restore refuses, and names the seal from which to issue the statements again. Starting the new logs earlier was rejected: a baseline for next week would put a week of readings back on the replicas.
 
+A first version passed its tests and not the tester's script: a seal's carried state names only the early ranges of the seals before it.
+
 ## Test
 
 `RestoreArchiveTest.givesTheSettlersADamagedFileThatAnOpenPeriodNeeds` and `refusesToContinueASealWhoseReadingsOfAnOpenPeriodAreLost`.

@@ -14,10 +14,12 @@ The switch that selects the entries to archive at once had a `default` branch, s
 `RestrictionKind` classifies every entry type without a `default` branch, as `EntryDependencies` and `DispatchClient.needsAdmission` now do. Additions, ends and
 parts of restrictions are archived and repeated in order. The report names every kind of change that may be lost.
 
+A model that tested this fix found that an abandoned restore's archived changes were repeated after newer ones of the old machines, which ended an opt-out. Changes of different epochs are now merged by their times.
+
 ## Cost
 
 One archive object for each change of restrictions.
 
 ## Test
 
-`RestoreRestrictionsTest.repeatsAdditionsAndEndsOfRestrictions` and `repeatsEveryPartOfALargeAdditionOnce`.
+`RestoreRestrictionsTest.repeatsAdditionsAndEndsOfRestrictions`, `keepsAChangeThatFollowedThoseOfAnAbandonedRestore` and `repeatsEveryPartOfALargeAdditionOnce`.

@@ -14,6 +14,9 @@ headers of its file, a replica's log ended at damage after its recorded commit i
 Each copy says how far it reaches (`EntrySource.lastStoredIndex`), which counts unless the copy is of an earlier epoch or has shown another chain. `StoredHeaders` confirms each header by its successor and
 continues after a damaged one. Payloads are then also sought from the end of their file.
 
+A model that tested this fix flipped a bit in a spool's last header, which nothing confirms. That copy came first, so every intact copy looked like another chain, and 5 of 10 instructions were lost. Such a header now yields to any
+confirmed copy with the same payload. Otherwise it needs a majority of the spools that end there, and a term and time that do not go back.
+
 ## Cost
 
 A write that a power loss tore, and that an intact one follows, now needs `--accept-gaps` if no other disk has the entry. It cannot be told from damage to an acknowledged entry.

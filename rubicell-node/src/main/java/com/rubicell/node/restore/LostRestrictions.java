@@ -55,7 +55,8 @@ record LostRestrictions(
       int lastEpoch,
       long signedSealNumber)
       throws IOException {
-    var entries = new ArrayList<DispatchEntry>();
+    var firstEntries = new TreeSet<>(APPEND_ORDER);
+    var laterEntries = new ArrayList<Entry>();
     var missingPaths = new ArrayList<String>();
     int lostEntryCount = 0;
     for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
@@ -81,15 +82,25 @@ record LostRestrictions(
           .filter(entry -> !journal.hasRestriction(entry.header()))
           .forEach(repeatedEntries::add);
       lostEntryCount += repeatedEntries.size();
-      if (epoch == firstEpoch) {
-        repeatedEntries.addAll(
-            journal.listRestrictions().stream()
-                .filter(entry -> repeatedEntries.lower(entry) != null)
-                .toList());
-      }
-      entries.addAll(expandParts(repeatedEntries));
+      (epoch == firstEpoch ? firstEntries : laterEntries).addAll(repeatedEntries);
     }
-    return new LostRestrictions(entries, lostEntryCount, missingPaths);
+    // A later epoch may be an abandoned restore, after which the first one continued.
+    long laterMillis =
+        laterEntries.stream()
+            .mapToLong(entry -> entry.header().timeMillis())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    firstEntries.addAll(
+        journal.listRestrictions().stream()
+            .filter(
+                entry ->
+                    firstEntries.lower(entry) != null || entry.header().timeMillis() > laterMillis)
+            .toList());
+    var entries = new ArrayList<>(firstEntries);
+    if (entries.addAll(laterEntries)) {
+      entries.sort(Comparator.comparingLong(entry -> entry.header().timeMillis()));
+    }
+    return new LostRestrictions(expandParts(entries), lostEntryCount, missingPaths);
   }
 
   /** Returns {@link #entries}, after those of the journal's {@code pendingParts} that they lack. */

@@ -1,8 +1,8 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.journal.EntryHeader;
 import com.rubicell.consensus.storage.EntryBoundary;
 import com.rubicell.consensus.storage.StoredLog;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.journal.disk.Disk;
 import com.rubicell.node.cluster.ClusterDirectory;
@@ -150,8 +150,8 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
   }
 
   /**
-   * Throws if the restore that wrote this log ended before {@code spooled}. It keeps each entry's time,
-   * but not always its hash or index, and ends with an entry of its own.
+   * Throws if the restore that wrote this log ended before {@code spooled}. It keeps each entry's
+   * time, but not always its hash or index, and ends with an entry of its own.
    */
   void requireRestoredEntry(String store, EntryHeader spooled) throws IOException {
     long lastIndex = log.getLastBoundary().index();

@@ -1,7 +1,5 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.model.reading.ReadingBatch;
-import com.rubicell.verifier.bundle.SealFiles;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -17,6 +15,7 @@ import com.rubicell.model.dispatch.AvailabilityEntry;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
@@ -24,6 +23,7 @@ import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.signing.KeyDirectory;
+import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -355,9 +355,10 @@ class RestoreArchiveTest extends RestoreFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal-1.headers", "journal-1-period-%s.payloads", "seal.entries"})
+  @ValueSource(
+      strings = {"3/journal-1.headers", "3/journal-1-period-%s.payloads", "2/seal.entries"})
   void givesTheSettlersADamagedFileThatAnOpenPeriodNeeds(String name) throws IOException {
-    String path = "seals/3/" + name.replace("%s", Long.toString(archiveEarlyReadings()));
+    String path = "seals/" + name.replace("%s", Long.toString(archiveEarlyReadings()));
     Path file = getArchive().rootDirectory().resolve(path);
     byte[] expected = Files.readAllBytes(file);
     flipBit(file, expected.length - 1);
@@ -366,7 +367,8 @@ class RestoreArchiveTest extends RestoreFixture {
     openRestorer().restoreCluster();
 
     for (NodeId settler : settings.getSettlers()) {
-      assertArrayEquals(expected, Files.readAllBytes(cluster.getDataDirectory(settler).resolve(path)));
+      assertArrayEquals(
+          expected, Files.readAllBytes(cluster.getDataDirectory(settler).resolve(path)));
     }
   }
 
@@ -378,20 +380,18 @@ class RestoreArchiveTest extends RestoreFixture {
     assertFailure("move the manifests of seal 3", () -> createRestorer(true).checkRestore());
 
     Files.delete(archive.resolve("manifests/0000000003.json"));
-    Files.delete(archive.resolve("manifests/0000000004.json"));
     RestoreReport report = createRestorer(true).restoreCluster();
-    assertEquals(List.of(3L, 4L), report.annulledSeals());
+    assertEquals(List.of(3L), report.annulledSeals());
     assertEquals(shardLog.size(), report.journals().get(SHARD).lastIndex());
   }
 
-  /** Archives four seals, and returns a later period of which the third has readings. */
+  /** Archives three seals, and returns a later period of which the last has readings. */
   private long archiveEarlyReadings() throws IOException {
     long period = settings.settlementStartSecond() / settings.periodSeconds() + 9;
     appendReadings(0);
     appendEntry(shardLog, SHARD, 1, ReadingBatch.ENTRY_TYPE, period, shardLog.getLast().payload());
     appendReadings(0);
     appendSeal(3);
-    appendSeal(4);
     publishSeals(getArchive().rootDirectory());
     return period;
   }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One flipped bit in the only copy of the dispatch journal costs at most its own entry. */
 class RestoreDamageTest extends RestoreFixture {
@@ -33,7 +35,8 @@ class RestoreDamageTest extends RestoreFixture {
   @Test
   void keepsTheEntriesAfterADamagedPayloadInASpool() throws IOException {
     flipBit(
-        writeSpool().resolve(SpoolPaths.getPayloadsPath(0, EntryHeader.NO_PERIOD)),
+        writeSpool("settler-0", dispatchLog)
+            .resolve(SpoolPaths.getPayloadsPath(0, EntryHeader.NO_PERIOD)),
         dispatchLog.stream()
             .limit(DAMAGED_INDEX - 1)
             .mapToInt(entry -> entry.payload().length)
@@ -46,7 +49,7 @@ class RestoreDamageTest extends RestoreFixture {
 
   @Test
   void keepsTheEntriesAfterAnyDamagedByteOfAHeaderInASpool() throws IOException {
-    Path headersFile = writeSpool().resolve(SpoolPaths.getHeadersPath(0));
+    Path headersFile = writeSpool("settler-0", dispatchLog).resolve(SpoolPaths.getHeadersPath(0));
     int previousHashOffset = EntryHeader.BYTES - 32;
     for (int offset = 0; offset < EntryHeader.BYTES; offset += 4) {
       flipBit(headersFile, (DAMAGED_INDEX - 1) * EntryHeader.BYTES + offset);
@@ -73,6 +76,41 @@ class RestoreDamageTest extends RestoreFixture {
     assertLaterEntriesAreRestored();
   }
 
+  /** The offsets are those of the term, the time and the type. */
+  @ParameterizedTest
+  @CsvSource({"16, true", "16, false", "27, true", "27, false", "40, true", "40, false"})
+  void prefersAnyConfirmedCopyToTheLastHeaderOfASpool(int offset, boolean isOtherCopyASpool)
+      throws IOException {
+    writeSpoolWithDamagedLastHeader(dispatchLog.subList(0, DAMAGED_INDEX), offset);
+    if (isOtherCopyASpool) {
+      writeSpool("settler-1", dispatchLog);
+    } else {
+      writeReplica("dispatch-0", dispatchLog, 2);
+    }
+
+    createRestorer(false).restoreCluster();
+
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  @Test
+  void needsAMajorityOfTheSpoolsThatEndWithDifferentHeaders() throws IOException {
+    writeSpoolWithDamagedLastHeader(dispatchLog, /* offset= */ 16);
+    writeSpool("settler-1", dispatchLog);
+    assertRefused("from entry " + dispatchLog.size());
+
+    writeSpool("settler-2", dispatchLog);
+    createRestorer(false).restoreCluster();
+
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  private void writeSpoolWithDamagedLastHeader(List<Entry> log, int offset) throws IOException {
+    flipBit(
+        writeSpool("settler-0", log).resolve(SpoolPaths.getHeadersPath(0)),
+        (log.size() - 1) * EntryHeader.BYTES + offset);
+  }
+
   private RestoreReport.Journal checkDispatchJournal() throws IOException {
     return createRestorer(true).checkRestore().journals().get(JournalIds.DISPATCH);
   }
@@ -89,10 +127,10 @@ class RestoreDamageTest extends RestoreFixture {
             .toList());
   }
 
-  private Path writeSpool() throws IOException {
-    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
+  private Path writeSpool(String settler, List<Entry> log) throws IOException {
+    Path store = cluster.getDataDirectory(NodeId.parse(settler));
     var spool = new RangeSpool(store, 0, List.of(), settings.epoch());
-    for (Entry entry : dispatchLog) {
+    for (Entry entry : log) {
       spool.appendEntry(entry);
     }
     return store;

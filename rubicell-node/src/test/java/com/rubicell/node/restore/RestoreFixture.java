@@ -42,12 +42,14 @@ import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.archive.SealManifest;
 import com.rubicell.settler.archive.StoredFile;
+import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.store.RangeSpool;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -297,7 +299,13 @@ abstract class RestoreFixture {
             period,
             period,
             List.of(createCut(dispatchLog), createCut(shardLog)),
-            LongStream.concat(LongStream.of(period), shardLog.stream().mapToLong(entry -> entry.header().period()).filter(later -> later > period)).distinct().toArray(),
+            LongStream.concat(
+                    LongStream.of(period),
+                    shardLog.stream()
+                        .mapToLong(entry -> entry.header().period())
+                        .filter(later -> later > period))
+                .distinct()
+                .toArray(),
             false,
             Digest.ZERO));
   }
@@ -355,7 +363,9 @@ abstract class RestoreFixture {
       claimSignatures.add(key.signMessage(Attestation.encodeSignedMessage(claim)));
     }
     var files = new ArrayList<StoredFile>();
-    for (String path : range.paths()) {
+    String carriedPath = SealFiles.getCarriedStatePath(seal.number());
+    Files.write(store.resolve(carriedPath), CarriedInputs.EMPTY.encode());
+    for (String path : Stream.concat(range.paths().stream(), Stream.of(carriedPath)).toList()) {
       files.add(StoredFile.describeStream(path, Files.newInputStream(store.resolve(path))));
     }
     var statement =

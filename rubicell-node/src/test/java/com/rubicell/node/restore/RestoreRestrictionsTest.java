@@ -23,9 +23,12 @@ import com.rubicell.model.dispatch.RestrictionParts;
 import com.rubicell.model.dispatch.Revocation;
 import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
+import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.AuthorityRotation;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settler.archive.ArchiveMarker;
 import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.archive.EpochLayout;
 import com.rubicell.settler.history.UnsealedRestrictions;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
@@ -286,6 +289,29 @@ class RestoreRestrictionsTest extends RestoreFixture {
     assertEquals(2, createRestorer(false).restoreCluster().repeatedRestrictionCount());
 
     assertEquals(List.of(addition, end), readRestrictionChanges());
+  }
+
+  @Test
+  void keepsAChangeThatFollowedThoseOfAnAbandonedRestore() throws IOException {
+    var abandonedLog = new ArrayList<>(dispatchLog);
+    var end = new RestrictionEnd("test", List.of("away-0"));
+    appendEntry(abandonedLog, 1, end);
+    var abandoned = new UnsealedRestrictions(getArchive(), 2, NodeId.parse("settler-0"), directory);
+    abandonedLog.forEach(abandoned.createListener(0));
+    abandoned.uploadRestrictions(0);
+    Files.write(
+        getArchive().rootDirectory().resolve(ArchiveMarker.PATH),
+        StatementJson.encodeValue(
+            new ArchiveMarker(
+                new ArchiveMarker.Owner(settings.clusterId(), ""),
+                List.of(EpochLayout.ROOT.addEpoch(2, 1)))));
+    var addition = createOptOuts(1);
+    appendEntry(dispatchLog, 1, addition);
+    writeReplica("dispatch-0", dispatchLog, dispatchLog.size());
+
+    new ClusterRestorer(cluster, 3, getArchive(), List.of(), false).restoreCluster();
+
+    assertEquals(List.of(addition, end, addition), readRestrictionChanges());
   }
 
   @Test

@@ -1,10 +1,9 @@
 package com.rubicell.settler.history;
 
-import com.rubicell.journal.EntryHeader;
-import java.util.function.BinaryOperator;
 import com.rubicell.attestation.AttestationException;
 import com.rubicell.attestation.TrustFile;
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Cut;
 import com.rubicell.protocol.Digest;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -126,7 +126,9 @@ public final class ArchivedHistory {
                     .isPresent());
   }
 
-  /** Returns, by the name of its store, the last intact entry of each spool before {@code epoch}. */
+  /**
+   * Returns, by the name of its store, the last intact entry of each spool before {@code epoch}.
+   */
   public Map<String, EntryHeader> findLastSpooledHeaders(int journalId, int epoch) {
     var headerByStore = new TreeMap<String, EntryHeader>();
     for (StoredSpool spool : StoredSpool.listSpools(stores, journalId)) {
@@ -279,7 +281,11 @@ public final class ArchivedHistory {
     StoredRange range = spool.openRange();
     fileClosers.add(range::closeFiles);
     return new EntrySource(
-        spool.store().toString(), true, range::readEntry, range.getLastProvenIndex());
+        spool.store().toString(),
+        true,
+        range::readEntry,
+        range.getLastProvenIndex(),
+        range.getLastIndex());
   }
 
   /** Closes the files that the sources have read only in part. */

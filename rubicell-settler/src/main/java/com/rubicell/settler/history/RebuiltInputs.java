@@ -68,13 +68,17 @@ public final class RebuiltInputs {
 
   /**
    * Returns the open periods of which each seal has entries. The last intact carried state names
-   * those of the seals up to its own.
+   * those of the seals before its own.
    */
   private NavigableMap<Long, Set<Long>> findEarlyRanges() throws IOException {
     long lastClosedPeriod =
         history.findLastSignedSeal().map(stored -> stored.seal().lastClosedPeriod()).orElse(0L);
     var periodsBySeal = new TreeMap<Long, Set<Long>>();
     for (long sealNumber = history.getSignedSealNumber(); sealNumber > 0; sealNumber--) {
+      for (long period :
+          history.findSeal(sealNumber).map(stored -> stored.seal().periods()).orElse(new long[0])) {
+        periodsBySeal.computeIfAbsent(sealNumber, _ -> new TreeSet<>()).add(period);
+      }
       Optional<CarriedInputs> carried = readCarriedInputs(sealNumber);
       if (carried.isPresent()) {
         for (CarriedInput input : carried.get().inputs()) {
@@ -84,12 +88,10 @@ public final class RebuiltInputs {
         }
         break;
       }
-      for (long period :
-          history.findSeal(sealNumber).map(stored -> stored.seal().periods()).orElse(new long[0])) {
-        periodsBySeal.computeIfAbsent(sealNumber, _ -> new TreeSet<>()).add(period);
-      }
     }
-    periodsBySeal.values().forEach(periods -> periods.removeIf(period -> period <= lastClosedPeriod));
+    periodsBySeal
+        .values()
+        .forEach(periods -> periods.removeIf(period -> period <= lastClosedPeriod));
     periodsBySeal.values().removeIf(Set::isEmpty);
     return periodsBySeal;
   }
@@ -124,7 +126,9 @@ public final class RebuiltInputs {
   /** Without a manifest, settlers take the archive's ranges as they are. */
   private void rebuildRanges(long sealNumber, Set<Long> periods) throws IOException {
     SealManifest manifest = findManifest(sealNumber).orElse(null);
-    for (int journalId = 0; manifest != null && journalId < manifest.cutIndexes().size(); journalId++) {
+    for (int journalId = 0;
+        manifest != null && journalId < manifest.cutIndexes().size();
+        journalId++) {
       rebuildRangeFile(manifest, journalId, Optional.empty());
       for (long period : periods) {
         rebuildRangeFile(manifest, journalId, Optional.of(period));
@@ -153,7 +157,9 @@ public final class RebuiltInputs {
             .orElse(0L);
     JournalMerger merger = mergerOfJournal.apply(journalId);
     var content = new ByteArrayOutputStream();
-    for (long index = previousCutIndex + 1; index <= manifest.cutIndexes().get(journalId); index++) {
+    for (long index = previousCutIndex + 1;
+        index <= manifest.cutIndexes().get(journalId);
+        index++) {
       merger
           .readEntry(index)
           .filter(entry -> period.isEmpty() || entry.header().period() == period.get())

@@ -72,6 +72,7 @@ final class DispatchGapEditor {
         regionSizesBeforeGap = dependencies.state().listRegionSizes();
       }
       recordPendingParts(entry);
+      meterCorrections.recordGap();
       return replaceEntry(entry, /* mayEndInstructions= */ true);
     }
     Optional<DispatchEntry> decoded =

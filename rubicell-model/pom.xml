@@ -25,5 +25,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.rubicell</groupId>
+      <artifactId>rubicell-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -21,7 +21,7 @@ public final class CsvRow {
   private static final int MAX_EXAMINED_FIELD_COUNT = 10_000;
 
   static final Pattern NUMBER = Pattern.compile("\\s*+[-+−]?\\d[-+\\d.,eE ]*+\\s*+");
-  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d:\\d\\d");
+  private static final Pattern TIME = Pattern.compile("\\s*+\\d.{7,19}[T ]\\d\\d?:\\d\\d.*");
 
   private final CsvTable table;
   private final CSVRecord record;
@@ -178,6 +178,8 @@ public final class CsvRow {
   void checkForSkippedRows(int requiredColumnCount) {
     for (String field : record.values()) {
       if ((field.contains("\n") || field.contains("\r"))
+          && field.chars().filter(each -> each == table.getSeparator()).count()
+              >= requiredColumnCount - 1
           && resemblesData(
               field.split("[\r\n" + table.getSeparator() + "]", MAX_EXAMINED_FIELD_COUNT),
               requiredColumnCount)) {
@@ -232,7 +234,7 @@ public final class CsvRow {
     long numberCount = values.stream().filter(NUMBER.asMatchPredicate()).count();
     return values.size() >= requiredColumnCount
         && (numberCount > 1
-            || (numberCount == 1 && values.stream().anyMatch(TIME_OF_DAY.asPredicate())));
+            || (numberCount == 1 && values.stream().anyMatch(TIME.asMatchPredicate())));
   }
 
   private Predicate<Pattern> createColumnSearch(String column) {

@@ -2,11 +2,13 @@ package com.rubicell.model.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Restriction;
+import com.rubicell.testkit.KnownIssue;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -75,14 +77,32 @@ final class CsvReaderTest {
   }
 
   @Test
-  void skipsATitleWithTimes() {
+  void skipsATitleAndReadsANoteWithTimes() {
     String text =
         """
         Outages,2027-01-31 00:00,2027-02-01 00:00
-        restriction_id,zone_id,start_at,end_at,max_export_w
-        a,z,,2027-01-31 18:00,4000
+        Limits export,Generated 10/01/2027 18:00,Page,1
+        restriction_id,zone_id,start_at,end_at,max_export_w,note
+        a,z,,2027-01-31 18:00,4000,"Reported
+        2027-01-30 09:00
+        4000"
         """;
     assertEquals(1, RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of()).size());
+  }
+
+  @Test
+  void readsASmallLimitBesideLargeOnes() {
+    String text =
+        """
+        restriction_id,zone_id,start_at,end_at,max_export_w
+        a,y,,2027-01-31 18:00,40000
+        b,z,,2027-01-31 18:00,88
+        """;
+    KnownIssue.expectFailure(
+        "a limit under 100 W refuses its whole file",
+        () ->
+            assertDoesNotThrow(
+                () -> RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of())));
   }
 
   @Test

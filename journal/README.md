@@ -17,6 +17,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Node identity: clusters, installations and certificates](node-identity.md)
 - [Format evolution: versions on components instead of tags](format-evolution.md)
 - [Format 6: one stop, and facts in place of inference](format-6.md)
+- [Format 7: one stop, and one new version of each rule](format-7.md)
 - [Size limits: refuse or divide before the append](size-limits.md)
 
 ## Dispatch
@@ -28,12 +29,14 @@ named `collected-*` hold the smaller ones of an area.
 - [Ramps near 0 W](ramps-near-zero.md)
 - [Floods by one identity](floods.md)
 - [Homes in the split](homes.md)
+- [A home's own use belongs to its battery](own-use.md)
 - [A region's level during an outage](outage-level.md)
 - [The level while batteries change gateway](changing-gateway.md)
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
 - [Exact offers](exact-offers.md)
 - [Restrictions](restrictions.md)
+- [The cost of restrictions](restriction-cost.md)
 - [Large requests for restrictions](large-restriction-requests.md)
 - [Live telemetry and declarations](telemetry.md)
 - [Outcomes and fleet imports](outcomes-and-imports.md)
@@ -54,6 +57,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Continuations](continuations.md)
 - [Pacing setpoints](setpoint-pacing.md)
 - [Congestion between a gateway and its batteries](congestion.md)
+- [A window of setpoints for each shared connection](connection-window.md)
 - [Links over 200 ms](long-links.md)
 - [Gateways that cannot send](slow-gateways.md)
 - [Delivery when CPUs are short](overload.md)
@@ -95,6 +99,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Answering a household](household-queries.md)
 - [Paying against a baseline, with readings missing](baseline-rule.md)
 - [The baseline of a region for which none was imported](measured-baseline.md)
+- [A baseline for the batteries that a region has](baseline-of-the-enrolled-batteries.md)
 - [Baselines from history](baselines-from-history.md)
 - [Meter corrections](meter-corrections.md)
 - [Dividing a month among households](payout.md)
@@ -120,7 +125,7 @@ named `collected-*` hold the smaller ones of an area.
 - [A benchmark that does not flatter the product](field-benchmark.md)
 - [A fan-out against HiveMQ](broker-comparison.md)
 - [The servers' cores and memory after the sparse split](server-cost.md)
-- [What the fixes of format versions 3 and 4 cost](cost-of-correctness-fixes.md)
+- [What the fixes of each format version cost](cost-of-correctness-fixes.md)
 - [Separate machines: real faults, and how far the design scales](separate-machines.md)
 - [2,000,000 connections on separate hosts](two-million-connections.md)
 - [Where the time goes at 2,000,000 connections](where-the-time-goes.md)

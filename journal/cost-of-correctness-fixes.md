@@ -1,4 +1,4 @@
-# What the fixes of format versions 3 and 4 cost
+# What the fixes of each format version cost
 
 `bin/rubicell bench --workload stress --duration-s 30 --seed 11`, with 180,000 TLS connections on an idle 32-core AMD EPYC machine.
 The commits ran alternately. No run had a violation or a refusal, and every acknowledged reading was counted.
@@ -71,3 +71,17 @@ Three runs of `stress` gave an acknowledgement p99 of 36, 63 and 44 ms at `1e4f6
 **Wrong guess:** that the new control loop re-split more. In a run's journal, no split during the workload had a trim or a `released_w`, and in the region that was
 read, re-splits began only when the fleet disconnected. With the same seeds on both builds, `1e4f68d7` had 207, 45 and 52 ms, and `a5ad6ef9` had 194, 88 and 54. The host withheld CPU in the first
 pair. A p99 of 1,000 instructions rests on ten of them, and so mostly on the seed. What did repeat in the two quiet pairs was 8% to 11% more gateway CPU, and 13% more at delivery's p99.
+
+## Format version 7
+
+Three alternating runs of `stress` for 30 s, with seeds 7101 to 7103 on both builds. No run had a violation or a refusal.
+
+| Measure | `2a482e9d` | `cba5fca7` |
+|---|---|---|
+| Acknowledgement p50, ms | 8.2, 8.0, 10.5 | 10.9, 8.6, 8.8 |
+| Acknowledgement p99, ms | 35, 39, 95 | 50, 44, 93 |
+| Acknowledgement maximum, ms | 127, 146, 150 | 116, 147, 132 |
+| Server cores | 6.15, 6.01, 6.50 | 6.59, 6.25, 6.37 |
+| Gateway cores | 3.77, 3.63, 4.06 | 3.99, 3.80, 3.83 |
+
+The differences are smaller than those between seeds. `stress` has no homes, so it does not show the cost of the [journaled own use](own-use.md).

@@ -9,9 +9,24 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - An instruction of 2 s for 2 batteries once had 20 setpoints in its `delivery`, probably the stops of batteries that moved in later.
 - When a site's partition heals, a settler that reconnects after its local replica may cause one needless handover.
 - A battery whose only setpoint is at a later point of a profile, and that goes offline, may cause no re-split until the next rotation.
+- Booked ceases with increasing `start_at` have no limit on their spans, so they may use up `MAX_SPAN_COUNT`.
+- `InstructionProcessor.sendOutcome` expects an outcome that may have expired during its polls, which would stop the leader.
+- Once a flood has evicted 1,024 refusals, `CommandResultCache.isPossiblyEvicted` drops any identity's older call with `after`.
+- A plain flood just after an election once failed another operator's requests too.
+- A ramp's re-split in one region of over a million batteries may [exceed an entry](size-limits.md). A full disk refuses exclusions.
+- A resent status has an old uptime, which `BatteryLink.recordUptime` takes for a reboot.
+- A hub that reconnected 4 s into a dead time of 30 s had its running batteries marked `not_delivering`.
+- A device that never subscribes, and whose readings are 3 s old, postpones its subscription timeout without a limit.
 
 ## Power and energy
 
+- Idle homes whose load rose to about their setpoint during an instruction were taken for an ignored stop after a cease, in three runs.
+- Homes that changed from +1 to -2 kW while all were held made a new level of +10 kW give -16 kW for 5 s. Journaled own use has no age.
+- Homes that changed just before a rolling restart once left 17.5 kW for 8 kW for 20 s.
+- A meter that is polled every 5 s gave 0.8 kW for 4 kW.
+- An inverter that needs over 45 s for a step, behind a meter of 1 Wh, once fell 13% short after a step down.
+- A booking 1 W below `required_w` was accepted, once in 1,666.
+- A new booking changes zone shares only after up to 60 s.
 - Inverters that lose 7% only in export delivered about 97% under reversing instructions 1.2 s apart.
 - The projection counts an import for batteries whose export limit is 0, and frees 10% of an import as capacity after any export.
 - For a profile in both directions, a refusal's `available_w` is the export's even if the import is stricter.
@@ -21,23 +36,25 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 - libmosquitto's `mosquitto_loop_forever` returned when a DISCONNECT for withheld messages was due, and the hub did not reconnect. Seen once.
 - A libmosquitto hub without Request Problem Information whose window is full of invalid messages may get no later one through.
-- The slot file's packet ids are up to 60 s old, so a gateway that restarts together with a hub may miss the hub's restart.
 - A Paho hub that keeps withheld messages until its packet ids wrap gets `MQTT_ERR_QUEUE_SIZE` for those ids.
-- A client with a withheld PUBACK gets one QoS 2 probe, although it was granted QoS 0 (MQTT-3.8.4-8).
 - After a standby replaces a stalled session, a late attachment of the stalled one may make `BatteryClient` return to it.
-- A gateway whose directory is read-only does not start.
 
 ## Settlement and restore
 
-- A payload file above 2 GiB has not been through a cluster's export or archive.
+- An offline battery's own use expires 8 s before a period's end, while that period's offline entry keeps it. Under an instruction, those seconds may be miscounted.
+- A gap that holds a `rating_restatement` leaves its ruleset in force without it.
+- A settler's `data` that an earlier restore left behind has an old installation time, so its peers may refuse it after the next.
+- An audit that always lags a shared witness may raise `witness`. A one-shot audit that has never verified a statement never raises `overdue`.
 - `restore` and `journal history` have no timeout for a hung directory mount.
 - No test covers the calls of `confirmSeal` in `Settler` or the resubscription in `ReplaySession`; their parts have tests.
 
 ## Clients and certificates
 
+- A CSV row above the header is still dropped silently if its only number has a unit, such as `400000W`.
+- OpenADR: a 5xx for one program fails the whole poll of a target.
+- `authority move-clients --not-leaked` releases the directory's lock between its two changes.
 - A market import takes two heartbeats a period, so 200,000 periods could take 5 of the command's 6 hours. Over HTTP/1.1, a silently dropped import is awaited that long.
-- `OperatorClient.fetchStatus` waits 60 s for a paused api node before it asks the other.
 - A revoked caller's resent change gets 503 with the reason `overloaded`, which is not its cause.
 - `ruleset withdraw` suggests withdrawing the automatic `pay-as-instructed/3`, which is refused.
-- A renewal, and a gateway's RSA certificate, always last 397 days. No command rotates a receipt key or the renewal authority.
+- A renewal, and a gateway's RSA certificate, always last 397 days.
 - EST answers 500 on an api node with a full disk.

@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.loadtest.field.BatteryModel;
+import com.rubicell.model.dispatch.PowerLimitEntry;
+import com.rubicell.model.dispatch.PowerLimits;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +52,38 @@ class OwnUseTest {
     reconnectHomes();
 
     assertOutputHolds(16_000, 0, 30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 11_000, 16_500, 23_000, -9_000})
+  void holdsALevelOfLargeHomesWhoseMeanIsNearZero(int watts) {
+    connectHomes(index -> index % 2 == 0 ? -3_000 : 2_950);
+
+    instructPower(watts);
+
+    assertOutputHolds(watts, 3, 50);
+  }
+
+  @Test
+  void offsetsFailedBatteriesThatWereHeldAtZeroBeforeTheNextRotation() {
+    connectHomes(_ -> 1_000);
+    instructPower(8_000);
+    fixture.runForMillis(20_000);
+    List<TestInverter> failed =
+        inverters.stream().filter(inverter -> inverter.outputWatts == 0).limit(2).toList();
+
+    // The leader journals this as it would a refusal of every setpoint.
+    failed.forEach(inverter -> inverter.response = _ -> 1_000);
+    int[] offsets = failed.stream().mapToInt(inverters::indexOf).toArray();
+    byte state = PowerLimits.FAILED_IN_BOTH_DIRECTIONS;
+    var entry =
+        new PowerLimitEntry(List.of(new RegionAvailability(0, offsets, new byte[] {state, state})));
+    fixture
+        .awaitLeader()
+        .journal()
+        .append(entry.getType(), entry.getHeaderPeriod(), entry.encode());
+
+    assertOutputHolds(8_000, 8, 30);
   }
 
   /** The mean says little about the homes that a split holds. */

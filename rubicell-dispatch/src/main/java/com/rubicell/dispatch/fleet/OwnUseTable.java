@@ -108,6 +108,11 @@ public final class OwnUseTable {
     return knownCount == 0 ? 0 : (int) (totalWatts / knownCount);
   }
 
+  /** Returns the mean magnitude of the known values, or 0 if there is none. */
+  public long computeMeanMagnitudeWatts() {
+    return knownCount == 0 ? 0 : (2 * exportWatts - totalWatts) / knownCount;
+  }
+
   public long getVersion() {
     return version;
   }

@@ -32,6 +32,11 @@ public record Correction(
     Correction selectCorrection(int regionIndex, Profile level, long timeMillis);
   }
 
+  /** Returns whether the released output depends on which batteries are held. */
+  boolean hasHomes() {
+    return homeWatts != 0 || ownUse.countKnown() > 0;
+  }
+
   /** Returns the correction of a split that holds {@code offsets}, which must be connected. */
   Correction applyHeldOffsets(BitSet offsets) {
     return new Correction(

@@ -7,6 +7,7 @@ import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
@@ -85,6 +86,7 @@ final class SetpointFit {
     byte[] columnIndexes = assignment.split().columnIndexes();
     int droppedPointCount = columnIndexes.length - assigned.watts().length;
     if (region.hasOffsetOutOfService(heldOffsets)
+        || holdsFailedBatteryAtZero(limited)
         || canHoldOpposedHomes(limited, level, correction.homeWatts())) {
       return Misfit.MATERIAL;
     }
@@ -144,6 +146,20 @@ final class SetpointFit {
       }
     }
     return misfit;
+  }
+
+  /** Such a battery may serve its home. One that runs, or is at a reserve, would be held again. */
+  private boolean holdsFailedBatteryAtZero(LimitedRegion limited) {
+    var workingOffsets = (BitSet) heldOffsets.clone();
+    limited.region().removeFailedOffsets(workingOffsets);
+    var offsets = (BitSet) heldOffsets.clone();
+    offsets.andNot(workingOffsets);
+    if (!offsets.isEmpty()) {
+      offsets.andNot(limited.findOffsetsAtReserve());
+    }
+    return offsets.stream()
+        .anyMatch(
+            offset -> Arrays.stream(setpointsByColumn).allMatch(column -> column[offset] == 0));
   }
 
   /** Holding a battery needs no capacity, so it helps even if all are full or empty. */

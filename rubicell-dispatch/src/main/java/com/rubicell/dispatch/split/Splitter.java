@@ -407,15 +407,14 @@ public final class Splitter {
       long timeMillis,
       Function<Correction, Draft> drafter) {
     BitSet heldOffsets =
-        (cause == Cause.NEW_LEVEL && correction.homeWatts() == 0) || level.isStop()
+        (cause == Cause.NEW_LEVEL && !correction.hasHomes()) || level.isStop()
             ? new BitSet()
             : findNewerAssignment(regionIndex, history)
                 .map(newer -> newer.split().decodeHeld())
                 .orElse(history.heldOffsets);
     BitSet reservedOffsets = allowance.reservedOffsets();
     HeldBatteries.Selection selection =
-        correction.homeWatts() == 0
-                && (heldOffsets.isEmpty() || heldOffsets.equals(reservedOffsets))
+        !correction.hasHomes() && (heldOffsets.isEmpty() || heldOffsets.equals(reservedOffsets))
             ? new HeldBatteries.Selection(reservedOffsets, correction, drafter.apply(correction))
             : new HeldBatteries(
                     allowance.region(), reservedOffsets, correction, heldOffsets, startIndex)

@@ -124,6 +124,7 @@ public final class TrimController implements Correction.Source {
     // At a level of 0 W, as at the start of a ramp, the trim applies only to later points.
     boolean isChanged =
         selected.homeWatts() != homes.homeWatts()
+            || selected.hasHomes() != homes.hasHomes()
             || changeWatts * LEVEL_DEADBAND_DIVISOR >= Math.abs(levelWatts);
     loop.selected =
         new Correction(
@@ -162,7 +163,7 @@ public final class TrimController implements Correction.Source {
     int homeWatts = selectHomeWatts(sums.getTable(), loop.homes.homeWatts());
     loop.releasedWatts = telemetry.sumReleasedWatts() + sums.sumMissingWatts();
     // Without homes, a split does not name the batteries that it holds.
-    if (homeWatts == 0) {
+    if (homeWatts == 0 && sums.getTable().computeMeanMagnitudeWatts() < Capacity.MIN_WATTS) {
       loop.homes = new Correction(0, loop.releasedWatts);
       return;
     }

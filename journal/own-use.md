@@ -63,11 +63,12 @@ No timeout is right for both causes. A battery that has lost its link and one th
 
 | After a short timeout | Switched off | Only the link is lost |
 |---|---|---|
-| Keep the value everywhere | The output is short by it. The change from the baseline, and the pay, are right | All is right |
+| Keep the value everywhere | The output is short by it. The change from the baseline is right, and so is the pay for up to a tenth of a region | Right, except for the home's change since its last reading |
 | Drop it everywhere | All is right | The output is too high by it, and its late readings are paid as delivery. A payee could cause that |
 | Drop it from the loop only | The output is right, and settlement charges or pays the difference | The output is too high, and settled as such |
 
-The first row is kept, because only it never gives wrong money. `shortfall_w` no longer counts an offline home, so the operator sees the doubt. `OwnUseExpirer` drops the value
+The first row is kept, because it keeps the baseline and the delivery on the same batteries. Settlement lists at most a tenth of a region as offline, so beyond that the pay is wrong too. For a switched-off battery, the level is held worse than in the last release.
+ `shortfall_w` no longer counts an offline home, so the operator sees the doubt. `OwnUseExpirer` drops the value
 at a period's end once the operator has excluded that battery, or after 12 hours offline, so that dead batteries do not accumulate. A link outage of over 12 hours then has the second row's error.
 
 ## Wrong guesses
@@ -79,3 +80,9 @@ at a period's end once the operator has excluded that battery, or after 12 hours
 
 A new level does not offset the batteries of a lost gateway, which keep their former power until their leases end. The leader would need the last setpoint that each of them got,
 and a re-split at each return. `OwnUseTest.offsetsTheBatteriesOfALostGatewayUnderANewLevel` shows it. It was not attempted, for lack of time.
+
+These are avoidable too, and open:
+
+- The 12 hours are counted in the leader's memory, and restart at each election. An exclusion acts only at the period's end, and the last 8 s of that period still assume the dropped value.
+- `unresponsive_w` lacks an inverter that is stuck within an eighth of its setpoint, or has changed gateway since.
+- A battery with a long dead time and a coarse meter that reconnects before its first step can still become `not_delivering` after 22 s. That was read, and not run.

@@ -6,7 +6,7 @@
 
 **Cause.** The leader adds up recurring gaps of 500 ms in its gateways' grants, and refuses instructions after 2 s. A handover needed 750 ms of poor service without a break, and a gateway reported only the age of its present grant.
 
-**Fix.** `GrantMonitor` applies the leader's own `OutageDetector` to the grants of one term. From an outage's second gap until its end, the gateway reports poor service.
+**Fix.** `GrantMonitor` applies the leader's own `OutageDetector` to the grants of one term. From an outage's second gap until its end, the gateway reports a service time of 500 ms. The first fix reported 125 ms, and still refused in 6 of 11 runs on a busy host, probably because a leader subtracts its own stalls.
 Reporting from the first gap was rejected, because one pause would cost a handover and pass that replica over for a minute.
 
 **Tests.** `GatewayOutageTest.leaderWhoseLinkToTheGatewayFlapsHandsOver` and `singleInterruptionOfTheGatewaysLinkCausesNoHandover`.

@@ -40,7 +40,10 @@ final class GrantMonitor {
    */
   int computeServiceMillis() {
     int windowMillis = settings.deliveryWindowMillis();
-    int ageMillis = outage.isRecurring() ? windowMillis : clock.getGrantAgeMillis();
+    if (outage.isRecurring()) {
+      return OutageDetector.getTimeoutMillis(settings);
+    }
+    int ageMillis = clock.getGrantAgeMillis();
     return clock.hasReceivedGrant() && ageMillis > windowMillis / 2
         ? Math.min(ageMillis, windowMillis) / 2
         : 0;

@@ -28,7 +28,7 @@ public final class OutageDetector {
   }
 
   /** Returns the longest time without service that is no outage. */
-  static int getTimeoutMillis(ClusterSettings settings) {
+  public static int getTimeoutMillis(ClusterSettings settings) {
     return Math.max(MIN_TIMEOUT_MILLIS, 2 * settings.deliveryWindowMillis());
   }
 

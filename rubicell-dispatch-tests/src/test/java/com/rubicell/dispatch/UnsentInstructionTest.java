@@ -527,6 +527,21 @@ class UnsentInstructionTest {
   }
 
   @Test
+  void doesNotReportALevelThatReleasedHomesSupply() {
+    inverters.forEach(inverter -> inverter.homeWatts = 500);
+    connectInverters();
+    fixture.runForMillis(30_000);
+    fixture.requireAccepted(
+        InstructionRequest.createConstant(
+            "homes", fixture.simulation.getTimeMillis(), List.of("west"), 0, 1_000, 10));
+    fixture.runForMillis(5_000);
+    assertEquals(0, fixture.sumPowerWatts("west"));
+    fixture.runForMillis(15_000);
+
+    assertFalse(hasDeliveryFailureEvent());
+  }
+
+  @Test
   void holdAtAReserveDoesNotHideAnUnsentBooking() {
     inverters.getFirst().chargeWattHours = 15_000;
     connectInverters();

@@ -9,6 +9,7 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -186,13 +187,15 @@ final class InstructionProgress {
     if (assignment == null && !briefKeys.contains(key)) {
       return false;
     }
-    boolean hasStarted =
-        startsLevel(assignment, delivery.applied()) || startsLevel(assignment, record.continued());
     long entryMillis = assignment == null ? 0 : assignment.timeMillis();
     boolean hasConfirmation = hasBit(delivery.applied()) || hasBit(record.continued());
     Schedule.Assignment stopped = stoppedByRegion.get(key.regionIndex());
     boolean hasChanged =
         stopped == null ? hasConfirmation || hasBit(record.idle()) : confirmsStop(record, stopped);
+    boolean hasStarted =
+        startsLevel(assignment, delivery.applied())
+            || startsLevel(assignment, record.continued())
+            || (hasChanged && assignment != null && isSuppliedByHomes(assignment));
     addEvidence(
         key.regionIndex(),
         new Evidence(
@@ -361,6 +364,12 @@ final class InstructionProgress {
     return assignment.profile().hasPowerAfter(assignment.timeMillis())
         ? hasPower(assignment, offsets)
         : isHeld(assignment, offsets) || hasPower(assignment, offsets);
+  }
+
+  /** Returns whether the level has power that released batteries give without any setpoint. */
+  private static boolean isSuppliedByHomes(Schedule.Assignment assignment) {
+    return !assignment.holdsBatteryAfter(assignment.timeMillis())
+        && Arrays.stream(assignment.split().levelWatts()).anyMatch(watts -> watts != 0);
   }
 
   private static boolean isHeld(Schedule.Assignment assignment, BitSet offsets) {

@@ -14,11 +14,11 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.RegionDelivery;
+import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SparseDeliveryEntry;
 import com.rubicell.protocol.Since;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -128,22 +128,23 @@ public final class UnsentInstructions {
       return;
     }
     InstructionProgress progress = getProgress(assignment.instructionIndex());
-    progress.addAssignment(hasShortfall ? removeHolds(assignment) : assignment);
+    progress.addAssignment(hasShortfall ? keepOnlyPower(assignment) : assignment);
     if (assignment.setpointIndex() == assignment.startIndex()
         && !level.profile().hasPowerAfter(assignment.timeMillis())) {
       findStoppedAssignment(assignment, previous).ifPresent(progress::addStoppedAssignment);
     }
   }
 
-  /** Holds of 0 W start a level only if they reach it. */
-  private static Schedule.Assignment removeHolds(Schedule.Assignment assignment) {
+  /** Holds of 0 W and released homes start a level only if they reach it. */
+  private static Schedule.Assignment keepOnlyPower(Schedule.Assignment assignment) {
+    RegionSplit split = assignment.split();
     return new Schedule.Assignment(
         assignment.setpointIndex(),
         assignment.instructionIndex(),
         assignment.startIndex(),
         assignment.timeMillis(),
         assignment.profile(),
-        assignment.split().withHeld(new BitSet()));
+        new RegionSplit(split.regionIndex(), new long[split.levelWatts().length], split.columnIndexes(), split.columns()));
   }
 
   /** Records the stop of one region that a cancellation's entry holds. */

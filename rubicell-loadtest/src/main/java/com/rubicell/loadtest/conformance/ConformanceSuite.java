@@ -101,7 +101,7 @@ public final class ConformanceSuite {
         new Check(
             "discards a setpoint for another boot_id",
             () -> sendInvalidSetpoint(status.bootId() ^ 1, longLeaseMillis)),
-        new Check("keeps its setpoint after discarding others", () -> expectReading(10, watts)),
+        new Check("keeps its setpoint after discarding others", () -> expectPower(10, watts, /* isChange= */ false)),
         new Check("answers a round-trip probe", () -> sendInvalidRenewal(LeaseRenewal.PROBE_INDEX)),
         new Check(
             "imports under a renewed lease",
@@ -140,7 +140,7 @@ public final class ConformanceSuite {
         new Check(
             "leaves a silent gateway and resends its readings under credit",
             this::checkSilentGateway),
-        new Check("keeps its setpoint across a reconnect", () -> expectReading(6, watts)),
+        new Check("keeps its setpoint across a reconnect", () -> expectPower(6, watts, /* isChange= */ false)),
         new Check(
             "goes idle at the end of the profile",
             () -> {
@@ -292,12 +292,17 @@ public final class ConformanceSuite {
   /** An idle battery may serve its home, so only a followed setpoint determines the energy. */
   private void expectReading(long instructionIndex, int expectedWatts)
       throws CheckFailure, InterruptedException {
+    expectPower(instructionIndex, expectedWatts, /* isChange= */ true);
+  }
+
+  private void expectPower(long instructionIndex, int expectedWatts, boolean isChange)
+      throws CheckFailure, InterruptedException {
     Reading reading = waitForNewReading();
     requireInstruction(reading, instructionIndex);
     if (instructionIndex == 0) {
       return;
     }
-    var check = new PowerCheck(expectedWatts);
+    var check = new PowerCheck(expectedWatts, isChange);
     while (!check.addReading(reading.energyJoules())) {
       if (check.hasFailed()) {
         throw new CheckFailure(

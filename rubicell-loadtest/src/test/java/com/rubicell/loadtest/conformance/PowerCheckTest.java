@@ -1,7 +1,11 @@
 package com.rubicell.loadtest.conformance;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +33,7 @@ final class PowerCheckTest {
       int deadTimeSeconds,
       int previousWatts,
       boolean isAccepted) {
-    var check = new PowerCheck(expectedWatts);
+    var check = new PowerCheck(expectedWatts, /* isChange= */ true);
     boolean hasPassed = false;
     int uncountedJoules = 0;
     for (int second = 0; !hasPassed && !check.hasFailed(); second++) {
@@ -39,5 +43,29 @@ final class PowerCheckTest {
       hasPassed = check.addReading(joules);
     }
     assertEquals(isAccepted, hasPassed);
+  }
+
+  @Test
+  void refusesAPowerThatOnlyPassesThroughTheExpectedOne() {
+    assertTrue(checkReadings(true, second -> Math.min(500 * second, 1000)));
+    assertFalse(checkReadings(true, second -> Math.min(500 * second, 3000)));
+    assertFalse(checkReadings(true, second -> second % 20 < 2 ? 1000 : 0));
+  }
+
+  @Test
+  void allowsNoDeadTimeForAnUnchangedPower() {
+    assertTrue(checkReadings(false, _ -> 1000));
+    assertTrue(checkReadings(false, second -> second % 36 == 35 ? 36_000 : 0));
+    assertFalse(checkReadings(false, second -> second < 40 ? 0 : 1000));
+  }
+
+  private static boolean checkReadings(boolean isChange, IntUnaryOperator joulesBySecond) {
+    var check = new PowerCheck(1000, isChange);
+    for (int second = 0; !check.hasFailed(); second++) {
+      if (check.addReading(joulesBySecond.applyAsInt(second))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -33,6 +33,22 @@ instructions beyond the hub's rate starve no battery. `SendLimiter` counts only 
 - **One more for each timely answer** (rejected by argument). The first answers of every fan-out are timely, so the size would grow until it fails again.
 - **Each battery's own least round trip as the base** (rejected by argument). It includes the queue of the packet in which it was measured.
 
+## Cost
+
+`DeliveryBenchmark` ran 35 s of `stress` with 36,000 batteries and 6,000 instructions a minute, on four CPUs of a busy host. "After" is `2a482e9d` with only this change and
+[the command's state](bugs/ended-lease-counts-as-command.md). The runs alternated. Latencies are in simulated time, and the same in each run.
+
+| | Before | After |
+|---|---|---|
+| Hubs: CPU ns for a battery-second, six runs | 1,248 to 1,497, mean 1,338 | 1,273 to 1,486, mean 1,381 |
+| Hubs: p99 of acknowledgement and delivery, ms | 48, 288 | 48, 288 |
+| Hubs, `--shared-queue-us 60`: the same | 56, 266 | 57, 269 |
+| Single batteries: CPU ns, three runs | 5,038, 5,140, 5,437 | 5,345, 5,256, 5,542 |
+| Single batteries: p99 | 54, 219 | 57, 219 |
+
+The delivery logic so costs about 3% more, which is within the spread behind hubs. Allocation did not rise. `bench` with 36,000 batteries behind hubs gave the gateway 0.09 and 0.10 cores both before and after.
+Its latencies varied with the host's load, and are no evidence.
+
 ## What remains
 
 Probes, renewals and continuations have no deadline and are outside the window. A hub whose probes alone take over 200 ms is `slow_link`, and is not offered.

@@ -144,7 +144,11 @@ public final class UnsentInstructions {
         assignment.startIndex(),
         assignment.timeMillis(),
         assignment.profile(),
-        new RegionSplit(split.regionIndex(), new long[split.levelWatts().length], split.columnIndexes(), split.columns()));
+        new RegionSplit(
+            split.regionIndex(),
+            new long[split.levelWatts().length],
+            split.columnIndexes(),
+            split.columns()));
   }
 
   /** Records the stop of one region that a cancellation's entry holds. */

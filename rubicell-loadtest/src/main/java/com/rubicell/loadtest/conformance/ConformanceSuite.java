@@ -101,7 +101,9 @@ public final class ConformanceSuite {
         new Check(
             "discards a setpoint for another boot_id",
             () -> sendInvalidSetpoint(status.bootId() ^ 1, longLeaseMillis)),
-        new Check("keeps its setpoint after discarding others", () -> expectPower(10, watts, /* isChange= */ false)),
+        new Check(
+            "keeps its setpoint after discarding others",
+            () -> expectPower(10, watts, /* isChange= */ false)),
         new Check("answers a round-trip probe", () -> sendInvalidRenewal(LeaseRenewal.PROBE_INDEX)),
         new Check(
             "imports under a renewed lease",
@@ -140,7 +142,9 @@ public final class ConformanceSuite {
         new Check(
             "leaves a silent gateway and resends its readings under credit",
             this::checkSilentGateway),
-        new Check("keeps its setpoint across a reconnect", () -> expectPower(6, watts, /* isChange= */ false)),
+        new Check(
+            "keeps its setpoint across a reconnect",
+            () -> expectPower(6, watts, /* isChange= */ false)),
         new Check(
             "goes idle at the end of the profile",
             () -> {

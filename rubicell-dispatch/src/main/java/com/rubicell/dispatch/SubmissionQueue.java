@@ -138,9 +138,6 @@ final class SubmissionQueue {
 
   private SequencedSet<String> collectMissingIds(Submit submission) {
     SequencedSet<String> ids = submission.collectRequiredIds();
-    if (submission.instruction() instanceof CancellationRequest request) {
-      ids.add(request.targetId());
-    }
     ids.removeIf(this::isOrdered);
     return ids;
   }

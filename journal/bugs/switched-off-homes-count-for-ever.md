@@ -8,4 +8,4 @@
 
 **Fix, in part.** The shortfall is shown, and the value is dropped after an exclusion or 12 hours. Until then the output stays short; [own-use.md](../own-use.md#offline-homes) says why.
 
-**Test.** `OwnUseTest.countsTheHomesOfBatteriesThatStayOffline`, `dropsTheHomeOfAnOfflineBatteryThatIsExcluded` and `OwnUseExpirerTest`.
+**Test.** `OwnUseTest.countsTheHomesOfBatteriesThatStayOffline`, `dropsTheHomeOfAnOfflineBatteryThatIsExcluded` and `OwnUseExpirerTest`. `known-issue-tests/homes/test_switched_off_homes_count_forever.py` is expected to fail.

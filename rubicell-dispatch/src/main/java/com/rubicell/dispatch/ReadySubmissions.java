@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import java.util.ArrayDeque;

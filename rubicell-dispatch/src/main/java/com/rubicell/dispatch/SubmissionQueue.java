@@ -3,7 +3,6 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.InstructionProcessor.Cost;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
-import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.Optional;
 import java.util.SequencedSet;

@@ -9,7 +9,9 @@
 - **Cause:** only offers knew of such homes, as a share of the baseline in the span's first millisecond, and they clamped each bound at 0 W. The projection knew nothing of them.
 - **Fix:** `UncontrolledOutput` sums the journaled own use of the batteries that are unavailable, excluded or opted out in the span. Offers, capacities, the division among regions and the projection all convert
   between levels and battery power with it. A range need not contain 0 W. The projection's baseline leaves those homes out.
-- **Choices:** their output never raises an offer above the batteries' own power, because it may end. A ramp may pass through levels that they rule out; refusing it would refuse every ramp from 0 W in a full region with one offline home.
+- **Second fix:** a model that tested the first found that a region whose batteries were switched off was offered at its homes' last use, and that a healthy region then imported under an export instruction.
+  Offline homes no longer count towards a level (`OfflineHomesTest`). So a wholly offline region gets 0 W, even if only its link is lost.
+- **Choices:** their output never raises an offer above the batteries' own power, because it may end. A ramp may pass through levels that they rule out; refusing it would refuse every ramp from 0 W in a full region with one excluded home.
 - **Cost:** a hold of 0 W is refused where no battery can offset those homes. An imported baseline counts by its mean over the span, and in equal shares.
 - **Still open:** the projection divides the controlled homes' baseline by power limits, although each home drains its own battery. Its rows group batteries without regard to own use.
 - **Tests:** `HomeBaselineTest.deductsTheHomeOfAnOptOutThatStartsWithinTheSpan`, `reportsABookingThatTheHomeOfAnOptOutLeavesShort`, `givesARegionWithoutControlTheLevelOfItsHomes` and `countsOnlyTheAvailableBatteriesShareOfAnImportedBaseline`.

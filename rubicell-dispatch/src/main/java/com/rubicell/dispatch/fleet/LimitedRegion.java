@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
+import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -26,17 +27,40 @@ public record LimitedRegion(Region region, BatteryLimits limits) {
         countsPresentLevel);
   }
 
+  /**
+   * Returns the homes whose output counts towards a level. An offline battery may be switched off,
+   * so no level rests on its home.
+   */
   public UncontrolledHomes findUncontrolledHomes() {
+    BitSet offsets = findUncontrolledOffsets();
+    byte[] states = region.getStates();
+    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
+      if (states[offset] == RegionAvailability.OFFLINE) {
+        offsets.clear(offset);
+      }
+    }
+    return describeHomes(offsets);
+  }
+
+  /** As {@link #findUncontrolledHomes}, with the offline ones, which a baseline includes. */
+  public UncontrolledHomes findUncontrolledAndOfflineHomes() {
+    return describeHomes(findUncontrolledOffsets());
+  }
+
+  private BitSet findUncontrolledOffsets() {
     var offsets = new BitSet(region.getOffsetCount());
     offsets.set(0, region.getOffsetCount());
     offsets.andNot(region.getVacatedOffsets());
-    int enrolledCount = offsets.cardinality();
     offsets.andNot(region.getClasses().getMemberOffsets());
     offsets.or(limits.releasedOffsets());
+    return offsets;
+  }
+
+  private UncontrolledHomes describeHomes(BitSet offsets) {
     return new UncontrolledHomes(
         region.getOwnUse().estimateWatts(offsets, /* defaultWatts= */ 0),
         offsets.cardinality(),
-        enrolledCount);
+        region.getOffsetCount() - region.getVacatedOffsets().cardinality());
   }
 
   /**

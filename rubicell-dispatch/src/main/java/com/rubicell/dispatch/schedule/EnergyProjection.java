@@ -115,7 +115,9 @@ public final class EnergyProjection {
         tiers.limits().stream()
             .map(limits -> new LimitedRegion(region, limits).findUncontrolledHomes())
             .toList();
-    rowBaseline = baseline.deductHomes(homesByTier.getFirst());
+    rowBaseline =
+        baseline.deductHomes(
+            new LimitedRegion(region, BatteryLimits.NONE).findUncontrolledAndOfflineHomes());
     limitedRows = new LimitedRows(region, tiers.limits());
     rows = limitedRows.listRows(destination -> destination != regionIndex);
     departingEnd = rows.size();

@@ -11,6 +11,7 @@
   between levels and battery power with it. A range need not contain 0 W. The projection's baseline leaves those homes out.
 - **Second fix:** a model that tested the first found that a region whose batteries were switched off was offered at its homes' last use, and that a healthy region then imported under an export instruction.
   Offline homes no longer count towards a level (`OfflineHomesTest`). So a wholly offline region gets 0 W, even if only its link is lost.
+  It also found that batteries which had never connected took a share of an imported baseline, so a feasible booking was refused. An offline battery without a known own use now has no share.
 - **Choices:** their output never raises an offer above the batteries' own power, because it may end. A ramp may pass through levels that they rule out; refusing it would refuse every ramp from 0 W in a full region with one excluded home.
 - **Cost:** a hold of 0 W is refused where no battery can offset those homes. An imported baseline counts by its mean over the span, and in equal shares.
 - **Still open:** the projection divides the controlled homes' baseline by power limits, although each home drains its own battery. Its rows group batteries without regard to own use.

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.dispatch.request.DispatchReply.FleetStatus;
 import com.rubicell.dispatch.request.DispatchReply.RegionStatus;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.FleetImportPart;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,20 @@ import org.junit.jupiter.api.Test;
 final class OfflineHomesTest {
   private final BookingFixture fixture = new BookingFixture();
   private final DispatchFixture cluster = fixture.cluster;
+
+  /** The homes export 24 kW for five minutes, which takes 2 kWh of the connected batteries. */
+  @Test
+  void givesNoShareOfAnImportedBaselineToBatteriesThatNeverConnected() {
+    long firstPeriod = fixture.originMillis / 1000 / DispatchFixture.PERIOD_SECONDS + 2;
+    var segment = new Baseline.Segment(0, 0, DispatchFixture.PERIOD_SECONDS, 24_000, 24_000);
+    for (long period = firstPeriod; period < firstPeriod + 10; period++) {
+      cluster.appendEntry(new Baseline("administrator:test", period, List.of(segment)));
+    }
+    cluster.importRows(DispatchFixture.createRows("north", 20), false);
+
+    assertEquals(40_000, fetchNorthOffer(60, 60).importCapacityWatts());
+    assertEquals((70_000 - 2_000) / 2, fetchNorthOffer(600, 7_200).exportCapacityWatts());
+  }
 
   @Test
   void offersNothingOfAnOfflineRegionAndGivesItNoLevel() {
@@ -27,15 +42,19 @@ final class OfflineHomesTest {
     rows.forEach(row -> cluster.disconnectBattery(row.batteryId()));
     cluster.runForMillis(10_000);
 
-    var laterQuery = new DispatchRequest.GetFleet(60, Optional.of(fixture.getNowMillis() + 60_000));
-    for (RegionStatus north :
-        List.of(
-            cluster.listRegions().getFirst(),
-            cluster.runQuery(laterQuery, FleetStatus.class).regions().getFirst())) {
+    for (RegionStatus north : List.of(cluster.listRegions().getFirst(), fetchNorthOffer(600, 60))) {
       assertEquals(List.of(0L, 0L), List.of(north.exportCapacityWatts(), north.requiredWatts()));
     }
     fixture.dispatchNow("both", 60, 10_000, "north", "south");
     cluster.runForMillis(1_000);
     assertEquals(10_000, cluster.sumPowerWatts("south"));
+  }
+
+  private RegionStatus fetchNorthOffer(int startSecond, int durationSeconds) {
+    Optional<Long> startMillis = Optional.of(fixture.originMillis + 1000L * startSecond);
+    return cluster
+        .runQuery(new DispatchRequest.GetFleet(durationSeconds, startMillis), FleetStatus.class)
+        .regions()
+        .getFirst();
   }
 }

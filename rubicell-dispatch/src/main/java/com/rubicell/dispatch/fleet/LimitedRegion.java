@@ -32,35 +32,34 @@ public record LimitedRegion(Region region, BatteryLimits limits) {
    * so no level rests on its home.
    */
   public UncontrolledHomes findUncontrolledHomes() {
-    BitSet offsets = findUncontrolledOffsets();
-    byte[] states = region.getStates();
-    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
-      if (states[offset] == RegionAvailability.OFFLINE) {
-        offsets.clear(offset);
-      }
-    }
-    return describeHomes(offsets);
+    return findHomes(/* includesOffline= */ false);
   }
 
   /** As {@link #findUncontrolledHomes}, with the offline ones, which a baseline includes. */
   public UncontrolledHomes findUncontrolledAndOfflineHomes() {
-    return describeHomes(findUncontrolledOffsets());
+    return findHomes(/* includesOffline= */ true);
   }
 
-  private BitSet findUncontrolledOffsets() {
+  /** An offline battery without a known own use, such as one that never connected, has no home. */
+  private UncontrolledHomes findHomes(boolean includesOffline) {
     var offsets = new BitSet(region.getOffsetCount());
     offsets.set(0, region.getOffsetCount());
     offsets.andNot(region.getVacatedOffsets());
+    int homeCount = offsets.cardinality();
     offsets.andNot(region.getClasses().getMemberOffsets());
     offsets.or(limits.releasedOffsets());
-    return offsets;
-  }
-
-  private UncontrolledHomes describeHomes(BitSet offsets) {
+    byte[] states = region.getStates();
+    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
+      if (states[offset] == RegionAvailability.OFFLINE) {
+        boolean isKnown = region.getOwnUse().isKnown(offset);
+        homeCount -= isKnown ? 0 : 1;
+        offsets.set(offset, includesOffline && isKnown);
+      }
+    }
     return new UncontrolledHomes(
         region.getOwnUse().estimateWatts(offsets, /* defaultWatts= */ 0),
         offsets.cardinality(),
-        region.getOffsetCount() - region.getVacatedOffsets().cardinality());
+        homeCount);
   }
 
   /**

@@ -5,13 +5,13 @@ package com.rubicell.dispatch.fleet;
  * out. Their output still counts towards the region's level.
  *
  * @param ownUseWatts the sum of their known own use
- * @param enrolledCount all batteries of the region
+ * @param homeCount all the region's batteries that are connected or have a known own use
  */
-public record UncontrolledHomes(long ownUseWatts, int count, int enrolledCount) {
+public record UncontrolledHomes(long ownUseWatts, int count, int homeCount) {
   /** Returns their part of a power that all the region's homes are assumed to share equally. */
   public long computeShareWatts(long watts) {
     return count == 0
         ? 0
-        : Long.signum(watts) * Proportions.scaleValue(Math.abs(watts), count, enrolledCount);
+        : Long.signum(watts) * Proportions.scaleValue(Math.abs(watts), count, homeCount);
   }
 }

@@ -14,6 +14,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Restriction;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -239,11 +241,75 @@ class HomeBaselineTest {
   @Test
   void measuresTheBaselineBesideAReserveHold() {
     List<TestInverter> inverters = connectHomes(200, 0);
+    addReserve("north-0");
+    inverters.subList(0, 4).forEach(inverter -> inverter.homeWatts = 2_000);
+    cluster.runForMillis(700_000);
+
+    assertEquals(0, inverters.getFirst().outputWatts);
+    RegionSplit split = readSplits(fixture.bookNorth("later", 900, 910, 6_000)).getFirst();
+    assertEquals(6_000, split.getReleasedWatts(0));
+  }
+
+  /** Both batteries move, and only the first is held at its reserve. */
+  @Test
+  void transfersNoOwnUseOfABatteryThatIsHeldAtItsReserve() {
+    List<TestInverter> inverters = connectHomes(1_000, 500);
+    addReserve("north-0");
+    cluster.runForMillis(400_000);
+    long periodMillis = 1000L * PERIOD_SECONDS;
+    cluster.runForMillis(periodMillis + 1_000 - cluster.simulation.getTimeMillis() % periodMillis);
+    assertEquals(0, inverters.getFirst().outputWatts);
+    assertEquals(List.of(3_000L, 2_000L), fetchMeasuredWatts(0));
+    long movePeriod = cluster.simulation.getTimeMillis() / periodMillis + 1;
+    fixture.dispatchNow("hold", 3 * PERIOD_SECONDS, 5_000);
+
+    cluster.importRows(
+        DispatchFixture.createRows("north", 2).stream()
+            .map(row -> new FleetImportPart.Row(row.batteryId(), "south", row.rating()))
+            .toList(),
+        true);
+
+    cluster.runForMillis(3_000);
+    assertEquals(List.of(2_000L, 3_000L), fetchMeasuredWatts(movePeriod), "planned move");
+    cluster.runForMillis(periodMillis);
+    assertEquals(List.of(2_000L, 3_000L), fetchMeasuredWatts(movePeriod), "applied move");
+    cluster.awaitLeader().environment().crash();
+    cluster.runForMillis(periodMillis);
+    assertEquals(List.of(2_000L, 3_000L), fetchMeasuredWatts(movePeriod + 1), "new leader");
+  }
+
+  @Test
+  void keepsTheBaselineWhenABatteryThatIsHeldAtItsReserveRetires() {
+    connectHomes(1_000, 500);
+    addReserve("north-0");
+    cluster.runForMillis(400_000);
+    fixture.dispatchNow("hold", 3 * PERIOD_SECONDS, 5_000);
+
+    cluster.runCommand(
+        new DispatchRequest.ChangeBatteries(
+            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("north-0")));
+    cluster.runForMillis(2_000L * PERIOD_SECONDS);
+
+    assertEquals(List.of(3_000L, 2_000L), fetchMeasuredWatts(0));
+  }
+
+  /**
+   * Returns the measured baselines of north and south. A {@code period} of 0 is the current one.
+   */
+  private List<Long> fetchMeasuredWatts(long period) {
+    return Stream.of("north", "south")
+        .map(regionId -> new DispatchRequest.ListMarketValues(regionId, period, 1))
+        .map(request -> cluster.runQuery(request, MarketValues.class).periods().getFirst())
+        .map(values -> values.measuredBaseline().orElseThrow().watts())
+        .toList();
+  }
+
+  private void addReserve(String batteryId) {
     var reserve =
         new Restriction(
             "storm",
             "",
-            List.of("north-0"),
+            List.of(batteryId),
             Optional.empty(),
             fixture.originMillis + 1000L * HOUR,
             Optional.empty(),
@@ -252,12 +318,6 @@ class HomeBaselineTest {
     assertInstanceOf(
         DispatchReply.CommandResult.class,
         cluster.appendEntry(new RestrictionAddition("administrator:test", List.of(reserve))));
-    inverters.subList(0, 4).forEach(inverter -> inverter.homeWatts = 2_000);
-    cluster.runForMillis(700_000);
-
-    assertEquals(0, inverters.getFirst().outputWatts);
-    RegionSplit split = readSplits(fixture.bookNorth("later", 900, 910, 6_000)).getFirst();
-    assertEquals(6_000, split.getReleasedWatts(0));
   }
 
   private List<TestInverter> connectHomes(int northWatts, int southWatts) {

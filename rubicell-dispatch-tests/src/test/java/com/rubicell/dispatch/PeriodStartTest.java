@@ -8,6 +8,7 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.RefusalReason;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -64,9 +65,9 @@ class PeriodStartTest {
           new BatteryMove(
               "administrator:test", 7, List.of(), new int[] {0}, new int[] {regionIndex}));
     }
-    fleet.applyDueChanges(7, 10);
+    fleet.applyDueChanges(7, 10, _ -> new BitSet());
     assertEquals(1, fleet.getBattery(0).regionIndex());
-    fleet.applyDueChanges(7, 11);
+    fleet.applyDueChanges(7, 11, _ -> new BitSet());
     assertEquals(1, fleet.getBattery(0).regionOffset());
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class PlannedRetirementTest {
     state.getFleet().planRetirement(new BatteryRetirement("administrator:test", 8, new int[] {1}));
     assertRetirement(state, "a", 7 * DispatchFixture.PERIOD_SECONDS, false);
     assertRetirement(state, "b", 8 * DispatchFixture.PERIOD_SECONDS, false);
-    state.getFleet().applyDueChanges(7, 1);
+    state.getFleet().applyDueChanges(7, 1, _ -> new BitSet());
     assertRetirement(state, "a", 7 * DispatchFixture.PERIOD_SECONDS, true);
     assertRetirement(state, "c", BatteryEnrolment.NOT_RETIRED, false);
   }

@@ -2,10 +2,12 @@ package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.market.OutputSource;
+import com.rubicell.dispatch.restriction.ReserveHolder;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.Span;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -27,6 +29,11 @@ final class ReleasedOutput implements OutputSource {
     return delivery.countReportingBatteries(regionIndex) == 0
         ? OptionalLong.empty()
         : delivery.findReleasedWatts(regionIndex);
+  }
+
+  @Override
+  public BitSet findReserveHeldOffsets(int regionIndex, long timeMillis) {
+    return ReserveHolder.findHeldOffsets(state, regionIndex, timeMillis);
   }
 
   @Override

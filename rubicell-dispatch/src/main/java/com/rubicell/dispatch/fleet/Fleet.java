@@ -15,6 +15,7 @@ import com.rubicell.model.dispatch.ReserveChange;
 import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -399,24 +401,61 @@ public final class Fleet {
   /**
    * Puts the next batch of due changes into effect, and returns the batteries that left their
    * regions.
+   *
+   * @param heldOffsetsSource takes a region index, and returns the batteries that are held at their
+   *     reserve. Their output is 0 W, so they add nothing to {@link
+   *     OwnUseTable#getTransferredWatts}. It is called before any battery moves.
    */
-  public int[] applyDueChanges(long period, long entryIndex) {
-    var departedIndexes = new IntArrayList();
+  public int[] applyDueChanges(
+      long period, long entryIndex, IntFunction<BitSet> heldOffsetsSource) {
+    long lastPeriod = findTransferPeriod().orElse(0);
+    List<PlannedChange> changes = new ArrayList<>();
     int batteryCount = 0;
     while (batteryCount < FleetChangeBatching.MAX_BATTERY_COUNT && hasDueChange(period)) {
-      long lastPeriod = plannedChanges.getLast().effectivePeriod();
-      PlannedChange change = plannedChanges.removeFirst();
+      changes.add(plannedChanges.removeFirst());
+      batteryCount += changes.getLast().batteryIndexes().length;
+      if (!isBatching) {
+        break;
+      }
+    }
+    int[] heldIndexes = selectHeldIndexes(changes, heldOffsetsSource);
+    // These two corrections cancel for a battery that stays in its region.
+    adjustTransferredWatts(heldIndexes, 1);
+    var departedIndexes = new IntArrayList();
+    for (PlannedChange change : changes) {
       applyChange(
           change,
           isBatching && change.effectivePeriod() == lastPeriod,
           entryIndex,
           departedIndexes);
-      batteryCount += change.batteryIndexes().length;
-      if (!isBatching) {
-        break;
-      }
     }
+    adjustTransferredWatts(heldIndexes, -1);
     return departedIndexes.toIntArray();
+  }
+
+  private int[] selectHeldIndexes(
+      List<PlannedChange> changes, IntFunction<BitSet> heldOffsetsSource) {
+    var offsetsByRegion = new Int2ObjectOpenHashMap<BitSet>();
+    return changes.stream()
+        .flatMapToInt(change -> Arrays.stream(change.batteryIndexes()))
+        .filter(
+            index -> {
+              Battery battery = getBattery(index);
+              return offsetsByRegion
+                  .computeIfAbsent(battery.regionIndex(), heldOffsetsSource)
+                  .get(battery.regionOffset());
+            })
+        .distinct()
+        .toArray();
+  }
+
+  /** Adds each battery's own use, times {@code sign}, to the total of its present region. */
+  private void adjustTransferredWatts(int[] batteryIndexes, long sign) {
+    for (int index : batteryIndexes) {
+      Battery battery = getBattery(index);
+      OwnUseTable ownUse = getRegion(battery.regionIndex()).getOwnUse();
+      ownUse.addTransferredWatts(sign * ownUse.getWatts(battery.regionOffset()));
+    }
   }
 
   /** A retired battery never moves. */

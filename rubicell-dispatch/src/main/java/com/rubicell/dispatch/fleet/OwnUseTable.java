@@ -87,10 +87,16 @@ public final class OwnUseTable {
 
   /**
    * Returns a running total of the values that have joined the table, by a first measurement or a
-   * move, less those that have left it. A new value for a known battery does not change it.
+   * move, less those that have left it. A new value for a known battery does not change it, and
+   * neither does the move or retirement of a battery that is held at its reserve.
    */
   public long getTransferredWatts() {
     return transferredWatts;
+  }
+
+  void addTransferredWatts(long watts) {
+    transferredWatts += watts;
+    version++;
   }
 
   public int countKnown() {

@@ -51,7 +51,7 @@ final class BaselineWriter {
     this.ledger = ledger;
     this.source = source;
     this.appender = appender;
-    transfers = new PlannedTransfers(fleet);
+    transfers = new PlannedTransfers(fleet, source);
     meter = new BaselineMeter(fleet, ledger, source, transfers);
   }
 
@@ -103,7 +103,7 @@ final class BaselineWriter {
     int[] regionIndexes = IntStream.range(nextRegionIndex, endIndex).toArray();
     nextRegionIndex = endIndex;
     for (int regionIndex : regionIndexes) {
-      transfers.updateRegion(regionIndex);
+      transfers.updateRegion(regionIndex, timeMillis);
       meter.sampleRegion(regionIndex, timeMillis);
     }
     long endMillis = timeMillis + LEAD_MILLIS;

@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.market;
 
 import com.rubicell.model.dispatch.Span;
+import java.util.BitSet;
 import java.util.OptionalLong;
 
 /** What the leader knows of its regions' output and instructions. */
@@ -10,6 +11,9 @@ public interface OutputSource {
    * report. It is empty if none reports.
    */
   OptionalLong findReleasedWatts(int regionIndex);
+
+  /** Returns the batteries that a reserve holds at 0 W while their region has no instruction. */
+  BitSet findReserveHeldOffsets(int regionIndex, long timeMillis);
 
   /** Returns whether an instruction is or will be in force during a part of {@code span}. */
   boolean hasLevel(int regionIndex, Span span);

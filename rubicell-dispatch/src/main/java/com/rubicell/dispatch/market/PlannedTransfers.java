@@ -9,10 +9,12 @@ import java.util.Map;
 
 /**
  * Sums the batteries and the own use that journaled moves and retirements will bring to each region
- * or take from it. A region is read again only after its enrolment has changed.
+ * or take from it. A region is read again only after its enrolment, or the set of batteries that
+ * are held at their reserve, has changed. Those transfer 0 W.
  */
 final class PlannedTransfers {
   private final Fleet fleet;
+  private final OutputSource source;
   private final Map<Integer, Departures> departuresBySource = new HashMap<>();
   private final Map<Integer, Transfer> totalByRegion = new HashMap<>();
   private long changeCount;
@@ -27,10 +29,12 @@ final class PlannedTransfers {
   }
 
   /** A destination can be {@link Battery#NO_REGION}. */
-  private record Departures(long enrolmentVersion, Map<Integer, Transfer> byDestination) {}
+  private record Departures(
+      long enrolmentVersion, BitSet heldOffsets, Map<Integer, Transfer> byDestination) {}
 
-  PlannedTransfers(Fleet fleet) {
+  PlannedTransfers(Fleet fleet, OutputSource source) {
     this.fleet = fleet;
+    this.source = source;
   }
 
   /** Returns a count that rises whenever a sum changes. */
@@ -47,16 +51,22 @@ final class PlannedTransfers {
   }
 
   /** Reads the batteries that will leave the region. */
-  void updateRegion(int regionIndex) {
+  void updateRegion(int regionIndex, long timeMillis) {
     Region region = fleet.getRegion(regionIndex);
     Departures previous =
-        departuresBySource.getOrDefault(regionIndex, new Departures(-1, Map.of()));
-    if (previous.enrolmentVersion() == region.getEnrolmentVersion()) {
+        departuresBySource.getOrDefault(regionIndex, new Departures(-1, new BitSet(), Map.of()));
+    BitSet heldOffsets =
+        region.hasPlannedTransfer()
+            ? source.findReserveHeldOffsets(regionIndex, timeMillis)
+            : new BitSet();
+    if (previous.enrolmentVersion() == region.getEnrolmentVersion()
+        && previous.heldOffsets().equals(heldOffsets)) {
       return;
     }
     Map<Integer, Transfer> departures =
-        region.hasPlannedTransfer() ? sumDepartures(regionIndex) : Map.of();
-    departuresBySource.put(regionIndex, new Departures(region.getEnrolmentVersion(), departures));
+        region.hasPlannedTransfer() ? sumDepartures(regionIndex, heldOffsets) : Map.of();
+    departuresBySource.put(
+        regionIndex, new Departures(region.getEnrolmentVersion(), heldOffsets, departures));
     if (!departures.equals(previous.byDestination())) {
       addDepartures(regionIndex, previous.byDestination(), -1);
       addDepartures(regionIndex, departures, 1);
@@ -64,7 +74,7 @@ final class PlannedTransfers {
     }
   }
 
-  private Map<Integer, Transfer> sumDepartures(int regionIndex) {
+  private Map<Integer, Transfer> sumDepartures(int regionIndex, BitSet heldOffsets) {
     Region region = fleet.getRegion(regionIndex);
     Map<Integer, Transfer> departures = new HashMap<>();
     BitSet vacatedOffsets = region.getVacatedOffsets();
@@ -74,8 +84,8 @@ final class PlannedTransfers {
       int destination =
           fleet.getBattery(fleet.getBatteryIndex(regionIndex, offset)).plannedRegionIndex();
       if (destination != regionIndex) {
-        addTransfer(
-            departures, destination, new Transfer(1, region.getOwnUse().getWatts(offset)), 1);
+        int watts = heldOffsets.get(offset) ? 0 : region.getOwnUse().getWatts(offset);
+        addTransfer(departures, destination, new Transfer(1, watts), 1);
       }
     }
     return departures;

@@ -38,6 +38,21 @@ public final class ReserveHolder {
     this.state = state;
   }
 
+  /**
+   * Returns the batteries that would be held at {@code timeMillis} without an instruction. The
+   * result depends only on replicated state.
+   */
+  public static BitSet findHeldOffsets(DispatchState state, int regionIndex, long timeMillis) {
+    if (!state.getRestrictions().hasReserve()) {
+      return new BitSet();
+    }
+    LimitedRegion region = SetpointLimits.limitRegion(state, regionIndex, timeMillis, timeMillis);
+    BitSet offsets = region.findOffsetsAtReserve();
+    offsets.andNot(region.limits().releasedOffsets());
+    region.region().removeOffsetsOutOfService(offsets);
+    return offsets;
+  }
+
   /** Returns the batteries that setpoints until {@code endMillis} must hold. */
   public BitSet listHeldOffsets(int regionIndex, long timeMillis, long endMillis) {
     if (!state.getRestrictions().hasReserve()) {

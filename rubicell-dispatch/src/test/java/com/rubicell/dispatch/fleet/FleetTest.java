@@ -6,6 +6,7 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.Enrolment;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ final class FleetTest {
           IntStream.range(0, 4).mapToObj(each::listSourceIndexes).toArray());
     }
     while (fleet.hasDueChange(1)) {
-      fleet.applyDueChanges(1, 1);
+      fleet.applyDueChanges(1, 1, _ -> new BitSet());
     }
     assertArrayEquals(new int[0], fleet.listSourceIndexes(0));
   }

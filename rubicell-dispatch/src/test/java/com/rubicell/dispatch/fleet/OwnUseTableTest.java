@@ -99,7 +99,7 @@ final class OwnUseTableTest {
     fleet.enableBatching();
     fleet.planMove(new BatteryMove("test", 1, List.of(), new int[] {0, 2}, new int[] {1, 1}));
     fleet.planRetirement(new BatteryRetirement("test", 1, new int[] {3}));
-    fleet.applyDueChanges(1, 10);
+    fleet.applyDueChanges(1, 10, _ -> new BitSet());
   }
 
   private void applyNorthValues(int[] offsets, int[] watts) {

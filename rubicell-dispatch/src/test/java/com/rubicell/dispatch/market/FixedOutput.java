@@ -2,6 +2,7 @@ package com.rubicell.dispatch.market;
 
 import com.rubicell.model.dispatch.Span;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -13,6 +14,11 @@ final class FixedOutput implements OutputSource {
   @Override
   public OptionalLong findReleasedWatts(int regionIndex) {
     return regionIndex == 0 ? releasedWatts : OptionalLong.empty();
+  }
+
+  @Override
+  public BitSet findReserveHeldOffsets(int regionIndex, long timeMillis) {
+    return new BitSet();
   }
 
   @Override

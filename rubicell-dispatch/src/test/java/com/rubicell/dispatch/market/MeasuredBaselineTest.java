@@ -21,6 +21,7 @@ import com.rubicell.settlement.Ruleset;
 import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -149,7 +150,7 @@ class MeasuredBaselineTest {
     assertEquals(List.of(610L, expectedWatts), List.of(getWatts(0), getWatts(1)));
 
     timeMillis = 110_000;
-    var _ = fleet.applyDueChanges(1, 5);
+    var _ = fleet.applyDueChanges(1, 5, _ -> new BitSet());
     leader = electLeader();
     runFor(100, 0);
     assertEquals(List.of(expectedWatts, expectedWatts), List.of(getWatts(1), getWatts(2)));

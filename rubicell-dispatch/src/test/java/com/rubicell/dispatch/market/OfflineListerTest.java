@@ -12,6 +12,7 @@ import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.settlement.Ruleset;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -42,7 +43,7 @@ class OfflineListerTest {
     setState(0, RegionAvailability.SLOW_LINK, IntStream.range(1, 20));
     setState(1, RegionAvailability.SLOW_LINK, IntStream.range(0, 20));
     fleet.planMove(new BatteryMove("test", 1, List.of(), new int[] {0}, new int[] {1}));
-    var _ = fleet.applyDueChanges(1, 5);
+    var _ = fleet.applyDueChanges(1, 5, _ -> new BitSet());
 
     for (Fleet current : List.of(fleet, new Fleet(fleet.captureSnapshot()))) {
       assertArrayEquals(

@@ -20,6 +20,7 @@ import com.rubicell.model.dispatch.ZoneChange;
 import com.rubicell.model.dispatch.ZoneShares;
 import com.rubicell.protocol.Digest;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -89,7 +90,7 @@ final class RestrictionLedgerTest {
           int[] regionIndexes = {random.nextInt(REGION_COUNT)};
           fleet.planMove(new BatteryMove("", entryIndex, List.of(), indexes, regionIndexes));
         }
-        ledger.handleDepartures(fleet.applyDueChanges(entryIndex, entryIndex));
+        ledger.handleDepartures(fleet.applyDueChanges(entryIndex, entryIndex, _ -> new BitSet()));
       }
       case 3 -> ledger.applyEnd(createHeader(), new RestrictionEnd("", List.of(drawId())));
       case 4, 5 -> {

@@ -141,6 +141,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Evidence that the tests of faults A and B can fail](fault-evidence.md)
 - [Review of the changed checks and the new safety arguments](review-of-checks.md)
 - [Review of changed tests](review-of-changed-tests.md)
+- [Review of the checks and limits that changed with format 7](review-of-format-7.md)
 - [Review of the documented limits](review-of-limits.md)
 - [The time that tests take](test-time.md)
 - [Suspected bugs that nobody has reproduced](open-leads.md)

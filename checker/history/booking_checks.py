@@ -82,6 +82,8 @@ def can_increase_deficit(
     start_ms = submission.start_at_ms
     if start_ms is None or start_ms <= refusal.time_ms:
         return False
+    if refusal.available_w != 0 and all(power_w == refusal.available_w for _, power_w in submission.profile):
+        return False  # IN7: available_w would be accepted.
     identity = (refusal.index, "", refusal.time_ms, refusal.instruction_id, "", "", submission.issued_at_ms)
     booking = JournalInstruction(*identity, region_ids, [], start_ms=start_ms, profile=submission.profile)
     named_indexes = {entry.index for entry in journal.instructions if f"'{entry.instruction_id}'" in refusal.detail}

@@ -10,3 +10,5 @@
 Reporting from the first gap was rejected, because one pause would cost a handover and pass that replica over for a minute.
 
 **Tests.** `GatewayOutageTest.leaderWhoseLinkToTheGatewayFlapsHandsOver` and `singleInterruptionOfTheGatewaysLinkCausesNoHandover`.
+
+**Remains.** On a busy host, 1 to 4 of 170 instructions were still refused in three of four runs, which is untraced. `known-issue-tests/core/test_flapping_leader_link_refuses_instructions.py` is allowed to fail.

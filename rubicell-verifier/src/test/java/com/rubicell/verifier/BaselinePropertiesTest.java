@@ -72,6 +72,11 @@ class BaselinePropertiesTest {
     List<Long> netPence = revisions.stream().map(Statement::netPence).toList();
     assertEquals(netPence.stream().sorted().toList(), netPence);
     assertTrue(netPence.size() > 1);
+    assertEquals(
+        settleRevisions(seed, /* hasOwnUseRule= */ true, Output.NEAR_LEVEL, Arrival.BEFORE_SEAL)
+            .getFirst()
+            .regions(),
+        revisions.getLast().regions());
   }
 
   private List<Statement> settleRevisions(

@@ -152,9 +152,14 @@ class MeterCorrectionTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void equalsThePeriodOfMetersThatWereRight(long seed) throws IOException {
+    assertEqualToRightMeters(seed, /* hasOwnUseRule= */ false);
+    assertEqualToRightMeters(seed, /* hasOwnUseRule= */ true);
+  }
+
+  private void assertEqualToRightMeters(long seed, boolean hasOwnUseRule) throws IOException {
     Statement corrected =
-        settleRandomPeriod(seed, HouseholdJournals.Arrival.WITH_METER_CORRECTIONS);
-    Statement expected = settleRandomPeriod(seed, HouseholdJournals.Arrival.ALREADY_CORRECTED);
+        settleRandomPeriod(seed, hasOwnUseRule, HouseholdJournals.Arrival.WITH_METER_CORRECTIONS);
+    Statement expected = settleRandomPeriod(seed, hasOwnUseRule, HouseholdJournals.Arrival.ALREADY_CORRECTED);
 
     assertNotEquals(null, corrected.regions().getFirst().meterCorrections());
     assertEquals(expected.netPence(), corrected.netPence());
@@ -163,12 +168,12 @@ class MeterCorrectionTest {
     assertEquals(expected.batteriesCsvDigest(), corrected.batteriesCsvDigest());
   }
 
-  private Statement settleRandomPeriod(long seed, HouseholdJournals.Arrival arrival)
+  private Statement settleRandomPeriod(long seed, boolean hasOwnUseRule, HouseholdJournals.Arrival arrival)
       throws IOException {
-    settler = new SyntheticSettler(directory.resolve(arrival.name()), 2);
+    settler = new SyntheticSettler(directory.resolve(arrival.name() + hasOwnUseRule), 2);
     HouseholdJournals.writeJournals(
         seed,
-        /* hasOwnUseRule= */ seed % 4 < 2,
+        hasOwnUseRule,
         HouseholdJournals.Output.NEAR_LEVEL,
         arrival,
         settler::appendEntry);

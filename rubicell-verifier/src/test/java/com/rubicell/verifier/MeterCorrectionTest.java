@@ -159,7 +159,8 @@ class MeterCorrectionTest {
   private void assertEqualToRightMeters(long seed, boolean hasOwnUseRule) throws IOException {
     Statement corrected =
         settleRandomPeriod(seed, hasOwnUseRule, HouseholdJournals.Arrival.WITH_METER_CORRECTIONS);
-    Statement expected = settleRandomPeriod(seed, hasOwnUseRule, HouseholdJournals.Arrival.ALREADY_CORRECTED);
+    Statement expected =
+        settleRandomPeriod(seed, hasOwnUseRule, HouseholdJournals.Arrival.ALREADY_CORRECTED);
 
     assertNotEquals(null, corrected.regions().getFirst().meterCorrections());
     assertEquals(expected.netPence(), corrected.netPence());
@@ -168,15 +169,11 @@ class MeterCorrectionTest {
     assertEquals(expected.batteriesCsvDigest(), corrected.batteriesCsvDigest());
   }
 
-  private Statement settleRandomPeriod(long seed, boolean hasOwnUseRule, HouseholdJournals.Arrival arrival)
-      throws IOException {
+  private Statement settleRandomPeriod(
+      long seed, boolean hasOwnUseRule, HouseholdJournals.Arrival arrival) throws IOException {
     settler = new SyntheticSettler(directory.resolve(arrival.name() + hasOwnUseRule), 2);
     HouseholdJournals.writeJournals(
-        seed,
-        hasOwnUseRule,
-        HouseholdJournals.Output.NEAR_LEVEL,
-        arrival,
-        settler::appendEntry);
+        seed, hasOwnUseRule, HouseholdJournals.Output.NEAR_LEVEL, arrival, settler::appendEntry);
     return settler.settleNewSeals().getLast().statement();
   }
 

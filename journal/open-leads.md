@@ -23,6 +23,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - Idle homes whose load rose to about their setpoint during an instruction were taken for an ignored stop after a cease, in three runs.
 - Homes that changed from +1 to -2 kW while all were held made a new level of +10 kW give -16 kW for 5 s. Journaled own use has no age.
 - Homes that changed just before a rolling restart once left 17.5 kW for 8 kW for 20 s.
+- After five of ten reserve-held homes of 100 kW moved away, their former region metered -50 kW under a level of 0 W for a period, in three runs.
 - A meter that is polled every 5 s gave 0.8 kW for 4 kW.
 - An inverter that needs over 45 s for a step, behind a meter of 1 Wh, once fell 13% short after a step down.
 - A booking 1 W below `required_w` was accepted, once in 1,666.
@@ -42,6 +43,8 @@ Models that tested the system read these in the code, or saw them once. Confirme
 ## Settlement and restore
 
 - An offline battery's own use expires 8 s before a period's end, while that period's offline entry keeps it. Under an instruction, those seconds may be miscounted.
+- During a reserve hold, the offline list and the baseline of a region that was never idle use the own use from before the hold.
+- A region that is wholly offline for over 600 s takes no samples, so `audit` may call its baseline outdated.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
 - A settler's `data` that an earlier restore left behind has an old installation time, so its peers may refuse it after the next.
 - An audit that always lags a shared witness may raise `witness`. A one-shot audit that has never verified a statement never raises `overdue`.

@@ -11,4 +11,4 @@ Reporting from the first gap was rejected, because one pause would cost a handov
 
 **Tests.** `GatewayOutageTest.leaderWhoseLinkToTheGatewayFlapsHandsOver` and `singleInterruptionOfTheGatewaysLinkCausesNoHandover`.
 
-**Remains.** On a busy host, 1 to 4 of 170 instructions were still refused in three of four runs, which is untraced. `known-issue-tests/core/test_flapping_leader_link_refuses_instructions.py` is allowed to fail.
+**Remains.** On a busy host, 1 to 6 of 170 instructions were still refused in four of five runs, which is untraced. `known-issue-tests/core/test_flapping_leader_link_refuses_instructions.py` is allowed to fail.

@@ -1,7 +1,7 @@
-# A booking of 0 W was refused although it only replaced an export
+# Rounding refused a booking of 0 W before a booking at risk
 
-- **Found by:** the history checker, once, on real processes.
-- **Symptom:** A region of 7 available batteries had an export booking at risk, and an imported baseline of -19 kW before it. A booking of 0 W that replaced 3 s of an export of 1.5 kW was refused, because the later export would lack 28,784 Wh. Its `available_w` was -50,403.
-- **Cause:** Not traced. Probably the plan of a reversing schedule is a local optimum, so a little less export can show a slightly larger shortage, and `findIncreasedDeficits` counts any increase. Uncontrolled homes were the first guess, but all the batteries were available.
-- **Fix:** None yet. An increase that no displaced power can cause should not count, in offers and in decisions alike.
-- **Tests:** None. The history check of `.ci/run` reports it as `IN5_WRONGLY_REFUSED`, which depends on timing.
+- **Found by:** the history checker, on real processes.
+- **Symptom:** A booking of 0 W that replaced 3 s of an export of 1.5 kW was refused, because a later export, which was already at risk, would lack 28,784 Wh. One of eight history checks reported it as `IN5_WRONGLY_REFUSED`.
+- **Cause:** Cutting a span adds a flow, and each flow rounds each row's share. The later booking's shortage rose by 1 to 7 J in a model of that schedule, and any increase counted. Uncontrolled homes and a local optimum were the first two guesses.
+- **Fix:** A level that already lacks energy may lack 2 J more for each row, in offers and decisions alike. One that lacks nothing still may not lose a joule.
+- **Tests:** `OfferRangeTest.acceptsZeroWattsInPlaceOfAnExportBeforeAnExportAtRisk`, which failed without the fix.

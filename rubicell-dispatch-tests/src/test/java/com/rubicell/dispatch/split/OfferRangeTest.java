@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.split;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Books and replaces random half hours, beside baselines and batteries that are empty or full. */
 class OfferRangeTest {
@@ -70,6 +72,41 @@ class OfferRangeTest {
       }
     }
     assertTrue(requirementCount > 0, "no later booking depended on a replaced one");
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void acceptsZeroWattsInPlaceOfAnExportBeforeAnExportAtRisk(int seed) {
+    var random = new SplittableRandom(seed);
+    enrolFleet(random);
+    baseline = new RegionBaseline(List.of(Profile.createConstant(30_000, 15_000, -19_000)), 4);
+    List<Profile> profiles =
+        List.of(
+            Profile.createConstant(0, 12_000, random.nextLong(1_000, 2_000)),
+            Profile.createConstant(12_000, 24_000, 16_000),
+            Profile.createConstant(8L * BLOCK_MILLIS, 2 * BLOCK_MILLIS, 45_000));
+    for (int index = 1; index <= profiles.size(); index++) {
+      Profile profile = profiles.get(index - 1);
+      state
+          .getSchedule()
+          .insertLevel(
+              new Schedule.Level(0, index, 0, profile, profile.getSpan(), 0),
+              profile.getEndMillis(),
+              0,
+              new ArrayList<>());
+    }
+    Profile hold = Profile.createConstant(8_000, 3_000, 0);
+    BookingDivision division =
+        createPlanner()
+            .captureBooking(new int[] {0}, hold, ParallelLoop.SEQUENTIAL)
+            .divideProfile(ParallelLoop.SEQUENTIAL);
+    PowerRange range = createPlanner().captureOffer(0, hold.getSpan()).computeRange();
+    assertEquals(List.of(), division.getDeficits(), range::toString);
+    assertTrue(range.contains(0), range::toString);
+  }
+
+  static IntStream generateSeeds() {
+    return IntStream.range(0, 40);
   }
 
   private boolean isAccepted(int block, long watts) {

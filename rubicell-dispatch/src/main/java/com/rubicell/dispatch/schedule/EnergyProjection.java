@@ -350,7 +350,9 @@ public final class EnergyProjection {
     return optimum.sumMissingJoules() < plan.sumMissingJoules() ? optimum : plan;
   }
 
-  /** Returns what each of {@code newLevels} lacks in the schedule, or 0 if it is not there. */
+  /**
+   * Returns what each of {@code newLevels} may lack, as in the schedule, or 0 if it is not there.
+   */
   private Shortage mapScheduledShortage(List<Level> newLevels, Effort effort) {
     Shortage old = getScheduledShortage(effort);
     Shortage mapped = Shortage.createEmpty(newLevels.size());
@@ -359,11 +361,16 @@ public final class EnergyProjection {
       if (oldIndex < scheduledLevels.size()
           && scheduledLevels.get(oldIndex).instructionIndex()
               == newLevels.get(i).instructionIndex()) {
-        mapped.missingJoules()[i] = old.missingJoules()[oldIndex];
-        mapped.unreservedJoules()[i] = old.unreservedJoules()[oldIndex];
+        mapped.missingJoules()[i] = addRoundingError(old.missingJoules()[oldIndex]);
+        mapped.unreservedJoules()[i] = addRoundingError(old.unreservedJoules()[oldIndex]);
       }
     }
     return mapped;
+  }
+
+  /** A flow rounds each row's share by up to 1 J, and a new level adds up to two flows. */
+  private long addRoundingError(long missingJoules) {
+    return missingJoules == 0 ? 0 : missingJoules + 2L * arrivingEnd;
   }
 
   /** Returns a shortage of {@code newLevels} that exceeds the schedule's as little as possible. */

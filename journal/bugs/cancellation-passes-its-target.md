@@ -1,7 +1,7 @@
-# A cancellation with another predecessor did not wait for its target
+# A cancellation with another predecessor does not wait for its target
 
 - **Found by:** a model that read the code.
-- **Symptom:** A cancellation whose `after` named another request was refused `unknown_instruction` if its target arrived a moment later.
-- **Cause:** Only the default of `after` made it wait. Four other places each added the target to the predecessors themselves.
-- **Fix:** `Submit.collectPredecessorIds` includes the target, and those special cases are deleted.
-- **Tests:** `StopOrderTest.cancellationWaitsForItsTargetBesideAnotherPredecessor`.
+- **Symptom:** A cancellation whose `after` names another request is refused `unknown_instruction` if its target arrives a moment later. The target is then refused `out_of_order`.
+- **Cause:** Only the default of `after` makes it wait.
+- **Fix:** None yet. `051232b3` made the target a predecessor, and was undone: two cancellations of each other then waited for 3 s, and simulation seeds 21, 29 and 48 failed `LATENCY`. A wait for a held target must not form a cycle.
+- **Tests:** `StopOrderTest.cancellationWaitsForItsTargetBesideAnotherPredecessor`, which is expected to fail.

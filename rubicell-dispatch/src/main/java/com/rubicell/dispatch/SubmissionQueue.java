@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.InstructionProcessor.Cost;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -137,6 +138,9 @@ final class SubmissionQueue {
 
   private SequencedSet<String> collectMissingIds(Submit submission) {
     SequencedSet<String> ids = submission.collectRequiredIds();
+    if (submission.instruction() instanceof CancellationRequest request) {
+      ids.add(request.targetId());
+    }
     ids.removeIf(this::isOrdered);
     return ids;
   }

@@ -85,3 +85,14 @@ Three alternating runs of `stress` for 30 s, with seeds 7101 to 7103 on both bui
 | Gateway cores | 3.77, 3.63, 4.06 | 3.99, 3.80, 3.83 |
 
 The differences are smaller than those between seeds. `stress` has no homes, so it does not show the cost of the [journaled own use](own-use.md).
+
+The same comparison with all later fixes follows. No run had a violation or a refusal. The host withheld CPU in both second runs.
+
+| Measure | `2a482e9d` | `fb27ad90` |
+|---|---|---|
+| Acknowledgement p50, ms | 10.3, 254, 11.5 | 10.6, 31.4, 8.0 |
+| Acknowledgement p99, ms | 61, 471, 106 | 85, 200, 67 |
+| Acknowledgement maximum, ms | 139, 553, 154 | 167, 234, 98 |
+| Delivery p99, ms | 320, 3,801, 513 | 575, 774, 287 |
+| Server cores | 6.36, 9.55, 6.28 | 6.54, 7.45, 5.54 |
+| Time that virtual CPUs waited, s | 19, 736, 70 | 12, 1,407, 2 |

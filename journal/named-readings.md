@@ -43,6 +43,6 @@ That rule lost readings whenever an import was late or mistyped, and [was replac
 
 A code that means "keep it" goes only to a client that asked. HiveMQ's client omits Request Problem Information when it has its default value, so bit 3 of `features` asks too.
 
-**What remains.** A library that deletes a message at any PUBACK cannot be answered for a battery that is not enrolled: a PUBACK loses the reading, and silence occupies the library's window.
+**What remained,** until the [quarantine](quarantined-readings.md). A library that deletes a message at any PUBACK cannot be answered for a battery that is not enrolled: a PUBACK loses the reading, and silence occupies the library's window.
 The gateway names the battery in an `error`, exempts such messages from Receive Maximum, and ends a blocked connection after 30 s so that Paho sends its queue. If those messages
 exceed the hub's input limit on every connection, later ones wait until the battery is enrolled. The old gateway skipped such resends by packet id, which is the kind of guess that this design removes.

@@ -101,12 +101,12 @@ groups:
           summary: "{{ $labels.instance }} commits no readings to at least one shard"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellBatteriesNotEnrolled
-        expr: sum(rate(rubicell_gateway_messages_not_enrolled_total[5m])) > 0
+        expr: sum(rate(rubicell_gateway_messages_not_enrolled_total[5m])) > 0 or max(rubicell_metering_quarantined_readings) > 0
         for: 10m
         labels:
           severity: warning
         annotations:
-          summary: "A hub sends readings of batteries that are not enrolled to it"
+          summary: "A hub has sent readings of batteries that are not enrolled to it"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellClockWrong
         expr: abs(rubicell_journal_clock_offset_seconds) > 1 or delta(rubicell_journal_clock_steps[15m]) > 0

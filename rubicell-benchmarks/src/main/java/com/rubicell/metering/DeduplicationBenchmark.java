@@ -220,7 +220,8 @@ public final class DeduplicationBenchmark implements Callable<Integer> {
                     new byte[0],
                     store.getFiles(),
                     List.of(),
-                    new long[0]))
+                    new long[0],
+List.of()))
             .length;
     System.gc();
     System.out.printf(

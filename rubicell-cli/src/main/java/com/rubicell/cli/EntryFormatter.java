@@ -14,6 +14,7 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.EarlyReadingChange;
+import com.rubicell.metering.quarantine.QuarantineChange;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.DispatchEntryType;
 import com.rubicell.model.reading.ReadingBatch;
@@ -105,6 +106,7 @@ final class EntryFormatter {
       case 0 -> "term_start";
       case DiskAssertion.ENTRY_TYPE -> "disk_assertion";
       case VoterChange.ENTRY_TYPE -> "voter_change";
+      case QuarantineChange.ENTRY_TYPE -> "quarantine_change";
       case EarlyReadingChange.ENTRY_TYPE -> "early_reading_change";
       case ReadingBatch.ENTRY_TYPE -> "reading_batch";
       default ->

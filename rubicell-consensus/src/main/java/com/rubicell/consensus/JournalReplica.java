@@ -27,7 +27,7 @@ public final class JournalReplica implements ReplicatedJournal {
   /** The largest payload of one entry. */
   public static final int MAX_PAYLOAD_BYTES = 32 << 20;
 
-  private static final int FIRST_APPLICATION_TYPE = 14;
+  private static final int FIRST_APPLICATION_TYPE = 13;
 
   /** The election timeouts after which {@link #retire} stops waiting for a new leader. */
   private static final int RETIREMENT_TIMEOUT_FACTOR = 4;

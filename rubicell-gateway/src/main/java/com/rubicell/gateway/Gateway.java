@@ -4,6 +4,7 @@ import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.dispatch.request.RevocationFollower;
 import com.rubicell.gateway.delivery.GatewayDelivery;
 import com.rubicell.metering.ReadingUploader;
+import com.rubicell.metering.quarantine.QuarantineClient;
 import com.rubicell.mqtt.ByteStream;
 import com.rubicell.mqtt.RecoveryGate;
 import com.rubicell.protocol.ClusterSettings;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * processes.
  */
 public final class Gateway {
+  static final int NO_CONNECTION_ID = -1;
+
   private static final int TICK_MILLIS = 20;
   private static final int HELD_RETRY_MILLIS = 200;
 
@@ -56,6 +59,8 @@ public final class Gateway {
   final BatteryClocks clocks;
   final GatewayDelivery delivery;
   final ReadingUploader uploader;
+  final QuarantineReleaser releaser;
+  final QuarantineClient quarantine;
 
   /** Set by {@link ConnectionShedder}. */
   boolean advisesFailover;
@@ -97,6 +102,8 @@ public final class Gateway {
     revocationFollower = new RevocationFollower(environment, leaderTracker, revocations::revoke);
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes, gatewaySource);
     uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
+    releaser = new QuarantineReleaser(this);
+    quarantine = new QuarantineClient(environment, leaderTracker, releaser);
     clocks = new BatteryClocks();
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);
@@ -116,7 +123,7 @@ public final class Gateway {
    */
   public ByteStream.Receiver acceptStream(
       ByteStream stream, Optional<X509Certificate> certificate) {
-    while (connectionsById.containsKey(nextConnectionId)) {
+    while (nextConnectionId == NO_CONNECTION_ID || connectionsById.containsKey(nextConnectionId)) {
       nextConnectionId++;
     }
     var connection = new DeviceConnection(this, stream, nextConnectionId++, certificate);

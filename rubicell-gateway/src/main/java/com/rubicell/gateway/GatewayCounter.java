@@ -10,7 +10,7 @@ public enum GatewayCounter {
   /** Connections that the gateway refused or ended. */
   CONNECTIONS_TERMINATED,
   MESSAGES_REJECTED,
-  /** Messages that a hub must keep, because a battery in them is not enrolled to it. */
+  /** Messages with a reading of a battery that is not enrolled to their hub. */
   MESSAGES_NOT_ENROLLED,
   PACKETS_RECEIVED,
   SOCKET_WRITES;

@@ -1,6 +1,12 @@
 package com.rubicell.gateway;
 
 import com.rubicell.metering.ReadingColumns;
+import com.rubicell.metering.quarantine.QuarantineKey;
+import com.rubicell.metering.quarantine.QuarantinedReadings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A message of which some readings could not be submitted when it arrived. */
@@ -22,6 +28,9 @@ final class HeldMessage {
   /** Why a waiting reading cannot be taken until the fleet changes, if there is such a one. */
   @Nullable Rejection enrolmentRejection;
 
+  /** Whether {@link #readings} have been sent to the quarantine, which may have had no room. */
+  boolean isOfferedToQuarantine;
+
   /** Set once a reading has been dropped. */
   @Nullable Rejection rejection;
 
@@ -38,6 +47,29 @@ final class HeldMessage {
   /** Returns the memory that the message occupies, in readings. */
   int computeSize() {
     return readings.getReadingCount() + OVERHEAD_READING_COUNT;
+  }
+
+  /** Returns a copy of the waiting readings of a hub's message. */
+  List<QuarantinedReadings> groupReadingsByBattery() {
+    Device hub = connection.getDevice();
+    HubBatteries batteries = Objects.requireNonNull(hub.hubBatteries);
+    var groupByNumber = new TreeMap<Integer, QuarantinedReadings>();
+    for (int row = 0; row < readings.getReadingCount(); row++) {
+      groupByNumber
+          .computeIfAbsent(
+              readings.getBatteryIndex(row),
+              number ->
+                  new QuarantinedReadings(
+                      new QuarantineKey(hub.identity.name(), batteries.getId(number)),
+                      new ArrayList<>()))
+          .readings()
+          .add(
+              new QuarantinedReadings.Reading(
+                  readings.getSecond(row),
+                  readings.getEnergyJoules(row),
+                  readings.getInstructionIndex(row)));
+    }
+    return List.copyOf(groupByNumber.values());
   }
 
   boolean isFinished() {

@@ -44,6 +44,12 @@ final class MessageResponder {
   /** Stays empty. Most connections never need a map of their own, which would cost cache misses. */
   private static final Int2ObjectMap<Rejection> NO_REJECTIONS = new Int2ObjectArrayMap<>();
 
+  /** MQTT counts this code as a success. */
+  private static final Rejection QUARANTINED =
+      new Rejection(
+          PubAck.NO_MATCHING_SUBSCRIBERS,
+          "some readings are stored, and count once their battery is enrolled to this hub");
+
   /** The unanswered messages that are a {@link HeldMessage}. Owned by {@link ReadingSubmitter}. */
   int heldMessageCount;
 
@@ -136,7 +142,8 @@ final class MessageResponder {
     if (rejection == null) {
       releasePacketId(packetId);
       connection.sendAcknowledgement(packetId, isDraining() ? 0 : delayMillis);
-    } else if (rejection.code() == PubAck.IMPLEMENTATION_SPECIFIC_ERROR) {
+    } else if (rejection.code() == PubAck.IMPLEMENTATION_SPECIFIC_ERROR
+        || rejection.equals(QUARANTINED)) {
       sendRejection(packetId, rejection);
     } else {
       rejectMessage(packetId, rejection);
@@ -160,6 +167,13 @@ final class MessageResponder {
           new Rejection(
               PubAck.IMPLEMENTATION_SPECIFIC_ERROR,
               "the reading of " + subject + " for second " + second + " was refused: " + reason));
+    }
+  }
+
+  /** Records that the readings which held the message up are in the quarantine. */
+  void recordQuarantine(int packetId) {
+    if (!pendingRejections.containsKey(packetId)) {
+      recordRejection(packetId, QUARANTINED);
     }
   }
 

@@ -8,6 +8,7 @@ import com.rubicell.metering.ReadingColumns;
 import com.rubicell.metering.ReadingOutcome;
 import com.rubicell.metering.ReadingRefusal;
 import com.rubicell.metering.UploadListener;
+import com.rubicell.metering.quarantine.QuarantineChange;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -187,16 +188,9 @@ final class ReadingSubmitter implements UploadListener {
     if (enrolment == null) {
       return;
     }
-    long second = received.getSecond(row);
-    if (enrolment.isReportableByHub(getSource().getDevice().identity.name(), second)) {
+    if (enrolment.isDecidedForHub(
+        getSource().getDevice().identity.name(), received.getSecond(row))) {
       addReading(enrolment, received, row);
-    } else if (enrolment.isRetired()) {
-      // No import can give a retired battery to another hub.
-      handleReadingRefused(
-          createMessageKey(getSource().id, packetId),
-          enrolment.batteryIndex(),
-          second,
-          ReadingRefusal.AFTER_RETIREMENT);
     } else {
       holdUnenrolledReading(received, row);
     }
@@ -283,6 +277,9 @@ final class ReadingSubmitter implements UploadListener {
       }
       ReadingColumns waiting = message.readings;
       heldReadingCount -= message.computeSize();
+      if (waiting.getReadingCount() == 0) {
+        continue; // They are in the quarantine.
+      }
       if (message.connection.isClosed()) {
         abandonReadings(message, UNDECIDED);
         continue;
@@ -316,6 +313,10 @@ final class ReadingSubmitter implements UploadListener {
 
   @Override
   public void handleReadingsCommitted(long token) {
+    if (getConnectionId(token) == Gateway.NO_CONNECTION_ID) {
+      gateway.releaser.completeSubmission(token);
+      return;
+    }
     HeldMessage message =
         unansweredMessages.get(createMessageKey(getConnectionId(token), getPacketId(token)));
     if (message != null) {
@@ -406,7 +407,46 @@ final class ReadingSubmitter implements UploadListener {
     } else {
       heldReadingCount += size;
       retryQueue.add(message);
+      if (message.enrolmentRejection != null && message.isOverdue) {
+        offerToQuarantine(message);
+      }
     }
+  }
+
+  /**
+   * Makes the waiting readings durable, so that the message can leave the window of a library that
+   * deletes it at any PUBACK. It stays held meanwhile, and if the quarantine is full.
+   */
+  private void offerToQuarantine(HeldMessage message) {
+    if (message.isOfferedToQuarantine || !gateway.quarantine.acceptsAdditions()) {
+      return;
+    }
+    message.isOfferedToQuarantine = true;
+    gateway.uploader.trackShard(QuarantineChange.SHARD);
+    gateway.quarantine.addReadings(
+        message.groupReadingsByBattery(),
+        () -> {
+          // A retry only removes readings, so the quarantine has all that still wait.
+          if (message.readings.getReadingCount() > 0) {
+            heldReadingCount -= message.readings.getReadingCount();
+            message.readings.clear();
+            message.connection.responder.recordQuarantine(message.packetId);
+            answerIfFinished(message);
+          }
+        });
+  }
+
+  /** Begins a submission of quarantined readings, and returns its token. */
+  long beginRelease(int sequenceNumber) {
+    long token =
+        createMessageKey(Gateway.NO_CONNECTION_ID, sequenceNumber & PACKET_ID_MASK) | BACKLOG_FLAG;
+    journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
+    gateway.uploader.beginSubmission(
+        token,
+        /* backlog= */ true,
+        /* defersOnStall= */ true,
+        computeLastDueSecond(/* isFirstTransmission= */ false));
+    return token;
   }
 
   /** Such a gateway stays silent, because any PUBACK keeps a client from changing gateway. */

@@ -16,6 +16,7 @@ import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.metering.MeteringStateMachine;
+import com.rubicell.metering.quarantine.QuarantineRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
@@ -53,6 +54,7 @@ final class GatewayFixture {
   private final Map<NodeId, SimulatedEnvironment> environments = new HashMap<>();
   private final Map<NodeId, SimulatedDisk> disks = new HashMap<>();
   private final Map<NodeId, JournalReplica> replicas = new HashMap<>();
+  private final Map<NodeId, MeteringStateMachine> shardStates = new HashMap<>();
   private final DispatchClient client;
   private int subscriberCount;
 
@@ -150,6 +152,16 @@ final class GatewayFixture {
     return environments.get(nodeId);
   }
 
+  /** Leaves foreign readings held in the gateway, as when the quarantine is full. */
+  void cutOffQuarantine() {
+    simulation.getNetwork().addFilter((_, _, message) -> !(message instanceof QuarantineRequest));
+  }
+
+  /** Returns the number of readings in the quarantine of a replica of shard 0. */
+  int countQuarantinedReadings(NodeId replica) {
+    return shardStates.get(replica).getQuarantine().getReadingCount();
+  }
+
   void pauseNodes(List<NodeId> nodeIds) {
     nodeIds.forEach(nodeId -> getEnvironment(nodeId).pause());
   }
@@ -229,9 +241,11 @@ final class GatewayFixture {
         new JournalReplica(
             environment, settings, ReplicaOptions.createSmall(settings, journalId), disk);
     replicas.put(nodeId, replica);
-    replica.start(
-        journalId == JournalIds.DISPATCH
-            ? new DispatchReplica(environment, settings, replica)
-            : new MeteringStateMachine(environment, settings, replica));
+    if (journalId == JournalIds.DISPATCH) {
+      replica.start(new DispatchReplica(environment, settings, replica));
+    } else {
+      shardStates.put(nodeId, new MeteringStateMachine(environment, settings, replica));
+      replica.start(shardStates.get(nodeId));
+    }
   }
 }

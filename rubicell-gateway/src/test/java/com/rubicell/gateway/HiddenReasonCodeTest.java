@@ -18,6 +18,7 @@ class HiddenReasonCodeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void disconnectsAHubThatSendsNothingAfterAReadingOfAnUnknownBattery(boolean hasPublished) {
+    fixture.cutOffQuarantine();
     JsonClient hub = connectHub("publisher");
     if (hasPublished) {
       hub.sendReport("{'type':'attach','slot':1,'battery_id':'b2'}");
@@ -32,6 +33,7 @@ class HiddenReasonCodeTest {
   @ParameterizedTest
   @ValueSource(strings = {"mqttjs_0123abcd", "publisher", ""})
   void infersNothingFromAClientIdOrAResend(String clientId) {
+    fixture.cutOffQuarantine();
     JsonClient hub = connectHub(clientId);
 
     hub.resendMessage("report", reading);
@@ -44,6 +46,7 @@ class HiddenReasonCodeTest {
 
   @Test
   void answersWithheldAndLaterMessagesOnceAStatusAsksForReasonCodes() {
+    fixture.cutOffQuarantine();
     JsonClient hub = connectHub("publisher");
     hub.resendMessage("report", reading);
     hub.resendMessage("report", "[" + reading + ",7]");

@@ -6,10 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -100,21 +98,21 @@ class HubReadingTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"unknown", "b1"})
-  void acknowledgesAReadingOnceItsBatteryIsEnrolledToTheHub(String batteryId) {
+  void countsAReadingOnceItsBatteryIsEnrolledToTheHub(String batteryId) {
     JsonClient hub = connectHub();
     attachBatteries(hub, "b2");
     hub.sendReport(
         List.of(formatReading(batteryId, oldSecond, 1), formatReading("b2", oldSecond, 1))
             .toString());
     hub.runSeconds(10);
-    assertEquals(List.of(), hub.takeReasonCodes());
+    assertEquals(List.of(0x10), hub.takeReasonCodes());
     assertEquals(1, countCommittedReadings());
     assertTrue(
         hub.awaitEvent("error").toString().contains(batteryId + " is not enrolled to hub h1"));
 
     fixture.importRows(createRow(batteryId, "h1"));
 
-    hub.expectPacket("PUBACK", 0, "");
+    hub.runSeconds(3);
     assertEquals(2, countCommittedReadings());
     assertEquals(Optional.empty(), hub.findEvent("error"));
   }
@@ -174,74 +172,32 @@ class HubReadingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 4400})
-  void commitsTheWithheldReadingsOnceAWrongImportIsCorrected(int resendCount) {
+  void commitsTheQuarantinedReadingsOnceAWrongImportIsCorrected(int resendCount) {
     String report = formatReading("b2", moveBattery("mistyped") + 1, 1);
     JsonClient hub = connectHub();
     for (int count = 0; count < resendCount; count++) {
       hub.resendMessage("report", report);
     }
-    assertEquals(List.of(0), sendReading(hub, "b3", oldSecond));
     hub.runSeconds(10);
-    assertEquals(List.of(), hub.takeReasonCodes());
+    assertEquals(Collections.nCopies(resendCount, 0x10), hub.takeReasonCodes());
+    assertEquals(0, countCommittedReadings());
     assertEquals(resendCount, gateway.getCounters().getCount(GatewayCounter.MESSAGES_NOT_ENROLLED));
 
     moveBattery("h1");
 
     hub.runSeconds(2);
-    assertEquals(Collections.nCopies(resendCount, 0), hub.takeReasonCodes());
-    assertEquals(resendCount - 1, gateway.getUploader().getStatistics().duplicateCount());
-  }
-
-  @Test
-  void answersAForeignReadingSoThatItLeavesTheLibrarysWindow() {
-    long departureSecond = moveBattery("h2");
-    JsonClient hub = connectHub();
-    hub.sendReport(formatReading("b2", departureSecond + 1, 1));
-    hub.runSeconds(10);
-
-    KnownIssue.expectFailure(
-        "a reading of another hub's battery blocks a hub without reason codes",
-        () -> assertEquals(1, hub.takeReasonCodes().size()));
-  }
-
-  @Test
-  void keepsTheReadingsOfAMistypedHubThroughARetirement() {
-    long departureSecond = moveBattery("mistyped");
-    fixture.runCommand(
-        new DispatchRequest.ChangeBatteries(
-            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("b2")));
-    fixture.simulation.runFor(Duration.ofSeconds(fixture.settings.periodSeconds() + 1));
-
-    List<Integer> codes = sendReading(connectHub(), "b2", departureSecond + 1);
-
-    KnownIssue.expectFailure(
-        "retiring a battery with a wrong hub_id refuses its waiting readings",
-        () -> assertFalse(codes.contains(0x83)));
-  }
-
-  @Test
-  void refusesAForeignReadingOnceItsBatteryIsRetired() {
-    long departureSecond = moveBattery("h2");
-    fixture.runCommand(
-        new DispatchRequest.ChangeBatteries(
-            "administrator:test", DispatchRequest.BatteryAction.RETIRE, List.of("b2")));
-    fixture.simulation.runFor(Duration.ofSeconds(fixture.settings.periodSeconds() + 1));
-    JsonClient hub = connectHub();
-
-    assertEquals(List.of(0x83), sendReading(hub, "b2", fixture.getSecond() - 1));
-    assertEquals(List.of(0x83), sendReading(hub, "b2", departureSecond + 1));
-    assertEquals(List.of(0), sendReading(hub, "b2", departureSecond));
+    assertEquals(1, countCommittedReadings());
   }
 
   @Test
   void refusesNoSecondInWhichTheBatteryMayYetReturn() {
     moveBattery("h2");
     JsonClient hub = connectHub();
-    assertEquals(List.of(), sendReading(hub, "b2", fixture.getSecond() + 8));
+    assertEquals(List.of(0x10), sendReading(hub, "b2", fixture.getSecond() + 8));
 
     moveBattery("h1");
 
-    hub.expectPacket("PUBACK", 0, "");
+    assertEquals(1, countCommittedReadings());
   }
 
   @Test
@@ -274,6 +230,7 @@ class HubReadingTest {
   @ParameterizedTest
   @ValueSource(ints = {300, 4400, 9000})
   void takesAMessageBehindMoreHeldResendsThanReceiveMaximum(int resendCount) {
+    fixture.cutOffQuarantine();
     JsonClient hub = connectHub();
     for (int count = 0; count < resendCount; count++) {
       hub.resendMessage("report", formatReading("b9", oldSecond, 1));
@@ -284,6 +241,7 @@ class HubReadingTest {
 
   @Test
   void endsAConnectionWhoseWithheldReadingsWereDropped() {
+    fixture.cutOffQuarantine();
     String readings = Collections.nCopies(2500, formatReading("b9", oldSecond, 1)).toString();
     JsonClient hub = connectHub();
     for (int count = 0; count < 220; count++) {

@@ -7,6 +7,11 @@ import com.rubicell.consensus.StateMachine;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.disk.Disk;
+import com.rubicell.metering.quarantine.QuarantineChange;
+import com.rubicell.metering.quarantine.QuarantineLeader;
+import com.rubicell.metering.quarantine.QuarantineRequest;
+import com.rubicell.metering.quarantine.QuarantineStore;
+import com.rubicell.metering.quarantine.QuarantinedReadings;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.DeferredEncoding;
@@ -34,13 +39,15 @@ public final class MeteringStateMachine implements StateMachine {
       byte[] periods,
       @Since(2) List<IntervalFile> files,
       @Since(3) List<EarlyReading> earlyReadings,
-      @Since(6) long[] batchedEarlyWords) {}
+      @Since(6) long[] batchedEarlyWords,
+      @Since(7) List<QuarantinedReadings> quarantinedReadings) {}
 
   private final Environment environment;
   private final ReplicatedJournal journal;
   private final int periodSeconds;
   private final ReadingBatch batch = new ReadingBatch();
   private final EarlyReadingSet earlyReadings = new EarlyReadingSet();
+  private final QuarantineStore quarantine = new QuarantineStore();
   private final IntervalStore store;
   private final CommittedReadings committedReadings;
 
@@ -53,6 +60,7 @@ public final class MeteringStateMachine implements StateMachine {
   private PeriodIndex periodIndex = new PeriodIndex();
   private @Nullable EntryHeader lastAppliedHeader;
   private @Nullable ShardLeader leader;
+  private @Nullable QuarantineLeader quarantineLeader;
 
   public MeteringStateMachine(
       Environment environment, ClusterSettings settings, JournalReplica journal) {
@@ -83,6 +91,14 @@ public final class MeteringStateMachine implements StateMachine {
         this::handleFileRequest);
     environment.registerHandler(ReadingUpload.class, Set.of(NodeRole.GATEWAY), this::handleUpload);
     environment.registerHandler(
+        QuarantineRequest.class,
+        Set.of(NodeRole.GATEWAY),
+        (gateway, request) -> {
+          if (quarantineLeader != null) {
+            quarantineLeader.handleRequest(gateway, request);
+          }
+        });
+    environment.registerHandler(
         CutRequest.class, Set.of(NodeRole.DISPATCH), this::handleCutRequest);
     environment.registerHandler(
         ArchivedPrefix.class,
@@ -110,6 +126,10 @@ public final class MeteringStateMachine implements StateMachine {
     return store.getLostFileCount();
   }
 
+  public QuarantineStore getQuarantine() {
+    return quarantine;
+  }
+
   @Override
   public void applyEntry(Entry entry) {
     EntryHeader header = entry.header();
@@ -117,6 +137,8 @@ public final class MeteringStateMachine implements StateMachine {
       applyBatch(entry);
     } else if (header.type() == EarlyReadingChange.ENTRY_TYPE) {
       earlyReadings.applyChange(EarlyReadingChange.decode(entry.payload()));
+    } else if (header.type() == QuarantineChange.ENTRY_TYPE) {
+      quarantine.applyChange(QuarantineChange.decode(entry.payload()));
     }
     periodIndex.addHeader(header);
     lastAppliedHeader = header;
@@ -126,6 +148,9 @@ public final class MeteringStateMachine implements StateMachine {
         leader.handlePageOut(header.index(), committedReadings.copyResidentSet());
       }
       leader.handleEntryApplied(header.index());
+    }
+    if (quarantineLeader != null) {
+      quarantineLeader.handleEntryApplied(header.index());
     }
   }
 
@@ -153,10 +178,12 @@ public final class MeteringStateMachine implements StateMachine {
             store,
             committedReadings.copyResidentSet(),
             journal.getNextIndex() - 1);
+    quarantineLeader = new QuarantineLeader(environment, journal, quarantine);
   }
 
   @Override
   public void handleLeadershipLost() {
+    quarantineLeader = null;
     if (leader != null) {
       leader.endTerm();
       leader = null;
@@ -170,10 +197,17 @@ public final class MeteringStateMachine implements StateMachine {
     byte[] periods = periodIndex.encode();
     List<EarlyReading> early = earlyReadings.captureSnapshot();
     ReadingSet batchedEarly = batchedEarlyReadings.createCopy();
+    List<QuarantinedReadings> quarantined = quarantine.captureSnapshot();
     return () ->
         VersionedCodec.of(Snapshot.class)
             .encode(
-                new Snapshot(readings.encode(), periods, files, early, batchedEarly.encodeWords()));
+                new Snapshot(
+                    readings.encode(),
+                    periods,
+                    files,
+                    early,
+                    batchedEarly.encodeWords(),
+                    quarantined));
   }
 
   @Override
@@ -183,6 +217,7 @@ public final class MeteringStateMachine implements StateMachine {
     store.restoreFiles(snapshot.files());
     earlyReadings.restoreSnapshot(snapshot.earlyReadings());
     batchedEarlyReadings = ReadingSet.decodeWords(snapshot.batchedEarlyWords());
+    quarantine.restoreSnapshot(snapshot.quarantinedReadings());
     periodIndex = PeriodIndex.decode(snapshot.periods());
     lastAppliedHeader = lastHeader;
   }

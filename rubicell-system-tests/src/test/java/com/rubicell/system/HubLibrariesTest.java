@@ -100,8 +100,11 @@ final class HubLibrariesTest {
 
     hubs.forEach(hub -> storeReadings(hub, firstSecond, LATE_BATTERY));
     reportUntil(
-        "a reading of an unknown battery is kept",
-        hub -> !hub.readsReasonCodes || hub.getReasonCodes().contains(0x87));
+        "a reading of an unknown battery is kept by the hub or the cluster",
+        hub ->
+            hub.readsReasonCodes
+                ? hub.getReasonCodes().contains(0x87)
+                : !hub.hasStoredReading(LATE_BATTERY));
     importBatteries(firstSecond, LATE_BATTERY);
     waitUntil(
         "each outbox is empty",

@@ -85,6 +85,11 @@ final class StockLibraryHub implements AutoCloseable {
     return renumberingCount;
   }
 
+  synchronized boolean hasStoredReading(int batteryNumber) {
+    return outbox.values().stream()
+        .anyMatch(json -> json.contains(name + "-" + batteryNumber + '"'));
+  }
+
   synchronized Set<Integer> getReasonCodes() {
     return Set.copyOf(reasonCodes);
   }
@@ -114,7 +119,7 @@ final class StockLibraryHub implements AutoCloseable {
       int reasonCode = Integer.parseInt(parts[2]);
       reasonCodes.add(reasonCode);
       publishedIds.remove(Integer.valueOf(parts[1]));
-      if (reasonCode == 0 || reasonCode == 0x83) {
+      if (reasonCode == 0 || reasonCode == 0x10 || reasonCode == 0x83) {
         outbox.remove(Integer.valueOf(parts[1]));
       }
     } else if (awaitsTime && line.contains("\"type\":\"time\"")) {

@@ -76,9 +76,13 @@ public final class StagedImport {
     }
     Battery battery = fleet.getBattery(index);
     if (battery.plannedRegionIndex() == Battery.NO_REGION) {
-      return !battery.retired() && matchesBattery(fleet, index, battery.regionIndex(), row)
+      // Its readings from before the retirement may wait for the right hub.
+      boolean mayMatch = changesHub(battery, row) ? allowChanges : !battery.retired();
+      return mayMatch
+              && matchesBattery(fleet, index, battery.regionIndex(), copyEnrolledHub(fleet, row))
           ? Optional.empty()
-          : Optional.of("the battery is retired, and an id is never reused");
+          : Optional.of(
+              "the battery is retired, and an id is never reused; only its hub_id can change");
     }
     int reserveWattHours = row.reserveWattHours().orElse(fleet.getReserveWattHours(index));
     if (reserveWattHours > row.rating().capacityWattHours()) {
@@ -142,7 +146,12 @@ public final class StagedImport {
       if (index < 0) {
         newRows.add(row);
       } else if (fleet.getBattery(index).plannedRegionIndex() == Battery.NO_REGION) {
-        // The battery was retired after this row was staged, so the row has no effect.
+        // Any other change was staged before the battery's retirement, and has no effect.
+        Battery battery = fleet.getBattery(index);
+        if (changesHub(battery, row)
+            && copyEnrolledHub(fleet, row).rating().equals(battery.rating())) {
+          changedRows.add(row);
+        }
       } else if (!fleet.getBattery(index).rating().equals(row.rating())) {
         changedRows.add(row);
       } else if (changesReserve(fleet, index, row)) {
@@ -232,6 +241,10 @@ public final class StagedImport {
         unownedRows.isEmpty() ? period + 1 : period,
         findBatteryIndexes(fleet, changedRows),
         changedRows.stream().map(row -> row.householdId().orElseThrow()).toList());
+  }
+
+  private static boolean changesHub(Battery battery, Row row) {
+    return !battery.rating().hubId().equals(row.rating().hubId());
   }
 
   private static boolean changesZone(Fleet fleet, int batteryIndex, Row row) {

@@ -72,11 +72,13 @@ public record BatteryEnrolment(
   }
 
   /**
-   * Returns whether the hub has the battery, or still had it in {@code second} or later. An import
-   * can follow the move that it describes, so it gives no lower bound for {@code second}.
+   * Returns whether no import can change the verdict on a hub's reading: the hub has the battery,
+   * or still had it in {@code second} or later, or {@code second} is invalid for every hub. An
+   * import can follow the move that it describes, so it gives no lower bound for {@code second}.
    */
-  public boolean isReportableByHub(String reportingHubId, long second) {
+  public boolean isDecidedForHub(String reportingHubId, long second) {
     return hubId.equals(reportingHubId)
+        || second >= retirementSecond
         || formerRatings.stream()
             .anyMatch(
                 former -> second <= former.lastSecond() && former.hubId().equals(reportingHubId));

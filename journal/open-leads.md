@@ -20,7 +20,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Power and energy
 
-- At `051232b3`, simulation seed 9 ends with 369 W for a level of 1,234 W, two minutes after its last fault. That commit changed the order of requests, so the cause may remain. It is untraced.
 - Idle homes whose load rose to about their setpoint during an instruction were taken for an ignored stop after a cease, in three runs.
 - Homes that changed from +1 to -2 kW while all were held made a new level of +10 kW give -16 kW for 5 s. Journaled own use has no age.
 - Homes that changed just before a rolling restart once left 17.5 kW for 8 kW for 20 s.

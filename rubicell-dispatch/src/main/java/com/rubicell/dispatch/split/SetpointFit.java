@@ -122,7 +122,8 @@ final class SetpointFit {
       return Misfit.MATERIAL;
     }
 
-    Misfit misfit = Misfit.NONE;
+    Misfit misfit =
+        hasOutdatedShortfall(region, level, correction, timeMillis) ? Misfit.MINOR : Misfit.NONE;
     for (Map.Entry<Direction, Capacity> entry : capacities.entrySet()) {
       Direction direction = entry.getKey();
       int peakIndex = assigned.findPeakIndex(direction);
@@ -146,6 +147,16 @@ final class SetpointFit {
       }
     }
     return misfit;
+  }
+
+  /** At the capacity, a change of the released output changes only the journaled shortfall. */
+  private boolean hasOutdatedShortfall(
+      Region region, Profile level, Correction correction, long timeMillis) {
+    long releasedWatts = applyHeldOffsets(correction, region).releasedWatts();
+    long journaledWatts =
+        assignment.split().getReleasedWatts(assignment.profile().findNearestPoint(timeMillis));
+    return Math.abs(releasedWatts - journaledWatts) * MATERIAL_ERROR_DIVISOR
+        > Math.abs(level.computeWatts(timeMillis) + releasedWatts);
   }
 
   /** Such a battery may serve its home. One that runs, or is at a reserve, would be held again. */

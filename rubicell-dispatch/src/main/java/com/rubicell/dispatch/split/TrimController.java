@@ -139,7 +139,9 @@ public final class TrimController implements Correction.Source {
 
   private void updateEstimates(RegionLoop loop, int regionIndex, long timeMillis) {
     RegionTelemetry telemetry = telemetrySource.apply(regionIndex);
-    if (telemetry.reportingBatteryCount() == 0) {
+    // The estimates outlast a gap in the reports of connected batteries.
+    if (telemetry.reportingBatteryCount() == 0
+        && !state.getFleet().getRegion(regionIndex).copyConnectedOffsets().isEmpty()) {
       return;
     }
     // A failed battery keeps its setpoint until its failure is journaled, and still needs its trim.

@@ -10,7 +10,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - When a site's partition heals, a settler that reconnects after its local replica may cause one needless handover.
 - A battery whose only setpoint is at a later point of a profile, and that goes offline, may cause no re-split until the next rotation.
 - Booked ceases with increasing `start_at` have no limit on their spans, so they may use up `MAX_SPAN_COUNT`.
-- `InstructionProcessor.sendOutcome` expects an outcome that may have expired during its polls, which would stop the leader.
 - Once a flood has evicted 1,024 refusals, `CommandResultCache.isPossiblyEvicted` drops any identity's older call with `after`.
 - A plain flood just after an election once failed another operator's requests too.
 - A ramp's re-split in one region of over a million batteries may [exceed an entry](size-limits.md). A full disk refuses exclusions.

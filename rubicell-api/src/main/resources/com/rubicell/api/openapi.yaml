@@ -844,7 +844,7 @@ components:
               offset_ms: {type: integer, minimum: 0, maximum: 86400000}
               power_w: {$ref: "#/components/schemas/Power"}
         cease: {type: boolean, description: "Must be true if present. It ends every instruction in the regions, bookings included. A profile of 0 W at offsets 0 and 1000 is the same request."}
-        cancel: {$ref: "#/components/schemas/Id", description: "The instruction to end in all its regions. A cancellation takes no regions, price or start, and its default for after is this id."}
+        cancel: {$ref: "#/components/schemas/Id", description: "The instruction to end in all its regions. A cancellation takes no regions, price or start, and waits for this id as for after."}
         start_at: {type: string, format: date-time, description: "At most 48 hours after issued_at. The default is on acceptance. If it has passed, only the remainder runs."}
         after: {$ref: "#/components/schemas/Id", description: "Wait for this instruction to be journaled first. Without a sequence, an instruction whose wait ends first is refused as predecessor_missing, not finally."}
         after_timeout_ms: {type: integer, minimum: 0, maximum: 3000, default: 100, description: "The longest wait for that instruction to arrive. If it has arrived and is itself waiting, all but a cease wait with it, for at most 3000 ms in total."}

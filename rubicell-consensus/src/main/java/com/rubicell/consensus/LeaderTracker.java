@@ -58,6 +58,7 @@ public final class LeaderTracker {
 
     private long leaderSilenceNanos;
     private long connectedNanos;
+    private long followerSilenceNanos;
     private List<NodeId> unreachableReplicas = List.of();
     private int serviceMillis;
     private long watchCount;
@@ -124,6 +125,11 @@ public final class LeaderTracker {
     Objects.requireNonNull(journals.get(journalId)).serviceMillis = serviceMillis;
   }
 
+  /** Returns whether a follower of a tracked journal has answered since the last probe but one. */
+  public boolean reachesFollower(int journalId) {
+    return Objects.requireNonNull(journals.get(journalId)).followerSilenceNanos <= intervalNanos;
+  }
+
   /** Returns how this node reaches each tracked journal, by ascending journal id. */
   public List<LinkHealth> listLinkHealth() {
     return journals.values().stream().map(journal -> journal.links.getHealth()).toList();
@@ -131,6 +137,7 @@ public final class LeaderTracker {
 
   private void sendWatch(int journalId, TrackedJournal journal) {
     journal.leaderSilenceNanos += intervalNanos;
+    journal.followerSilenceNanos += intervalNanos;
     if (journal.leaderSilenceNanos > LEADER_TIMEOUT_NANOS) {
       journal.leader = null;
     }
@@ -190,6 +197,9 @@ public final class LeaderTracker {
     notice
         .probeNanos()
         .ifPresent(probeNanos -> journal.links.recordAnswer(source.index(), probeNanos));
+    if (!notice.leading()) {
+      journal.followerSilenceNanos = 0;
+    }
     if (notice.membership().isNewerThan(journal.membership)) {
       journal.membership = notice.membership();
     }

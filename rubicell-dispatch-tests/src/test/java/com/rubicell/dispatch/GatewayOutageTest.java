@@ -94,6 +94,27 @@ class GatewayOutageTest {
     assertNotEquals(leader, fixture.awaitLeader());
   }
 
+  @ParameterizedTest
+  @CsvSource({"550, 1000", "600, 1000", "650, 500"})
+  void gapsThatAllReplicasShareCauseNoHandover(int downMillis, int upMillis) {
+    fixture.runForMillis(3_000);
+    DispatchFixture.Replica leader = fixture.awaitLeader();
+    long startMillis = fixture.simulation.getTimeMillis();
+    NodeId gateway = NodeId.of(NodeRole.GATEWAY, 0);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (source, destination, _) ->
+                !(source.equals(gateway) || destination.equals(gateway))
+                    || (fixture.simulation.getTimeMillis() - startMillis) % (downMillis + upMillis)
+                        >= downMillis);
+    for (int step = 0; step < 100; step++) {
+      fixture.runForMillis(100);
+      assertEquals(leader, fixture.awaitLeader());
+    }
+  }
+
   @Test
   void singleInterruptionOfTheGatewaysLinkCausesNoHandover() {
     DispatchFixture.Replica leader = fixture.awaitLeader();

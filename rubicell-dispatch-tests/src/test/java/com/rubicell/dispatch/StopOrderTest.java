@@ -1,21 +1,27 @@
 package com.rubicell.dispatch;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.query.EventStore;
 import com.rubicell.dispatch.request.DispatchReply.Accepted;
 import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.dispatch.request.DispatchReply.Refused;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.dispatch.request.InstructionState;
 import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
+import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of one client's ceases, cancellations and instructions of one issue time. */
 class StopOrderTest {
@@ -30,20 +36,43 @@ class StopOrderTest {
         submit(createSubmit(new CancellationRequest("c", issuedAtMillis, "target"), "earlier"));
     cluster.runForMillis(30);
     fixture.submitRequest(createInstruction("target", "north"));
-    Outcome outcome = cluster.awaitResult(cancellation);
-    KnownIssue.expectFailure(
-        "a cancellation with another predecessor does not wait for its target",
-        () -> assertInstanceOf(Accepted.class, outcome));
+    assertInstanceOf(Accepted.class, cluster.awaitResult(cancellation));
   }
 
   @Test
-  void refusesACeaseWhoseCancellationWasDecidedWithoutIt() {
-    assertInstanceOf(
-        Refused.class, fixture.submitRequest(new CancellationRequest("c", issuedAtMillis, "stop")));
-    Outcome outcome = fixture.submitRequest(fixture.createCease("stop", issuedAtMillis));
-    KnownIssue.expectFailure(
-        "a cease is accepted after its cancellation has passed it",
-        () -> assertInstanceOf(Refused.class, outcome));
+  void cancellationsOfEachOtherWaitOnlyForTheirOwnTimeout() {
+    long startMillis = fixture.getNowMillis();
+    var first = submit(createSubmit(new CancellationRequest("a", issuedAtMillis, "b"), "x"));
+    var second = submit(createSubmit(new CancellationRequest("b", issuedAtMillis, "a"), "x"));
+    cluster.awaitResult(first);
+    cluster.awaitResult(second);
+    assertTrue(fixture.getNowMillis() - startMillis < 500);
+  }
+
+  /**
+   * A cancellation revives nothing, so refusing the cease would leave power that its order ends.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelledCeaseEndsTheInstructionInEitherOrderOfArrival(boolean isCeaseLate) {
+    cluster.requireAccepted(createInstruction("running", "north"));
+    var cease = fixture.createCease("stop", issuedAtMillis);
+    var cancellation = new CancellationRequest("c", issuedAtMillis, "stop");
+    fixture.submitRequest(isCeaseLate ? cancellation : cease);
+    fixture.submitRequest(isCeaseLate ? cease : cancellation);
+    cluster.runForMillis(2_000);
+    assertEquals(InstructionState.SUPERSEDED, fixture.fetchState("running"));
+  }
+
+  @Test
+  void requestFromOverADayAheadGetsNoFinalRefusal() {
+    long limitMillis = issuedAtMillis + EventStore.MAX_REFUSED_LEAD_MILLIS;
+    var within = (Refused) fixture.submitRequest(fixture.createCease("within", limitMillis));
+    assertEquals(RefusalReason.ISSUED_IN_FUTURE, within.reason());
+    var beyond =
+        (Refused) fixture.submitRequest(fixture.createCease("beyond", limitMillis + 1_000));
+    assertEquals(RefusalReason.INVALID, beyond.reason());
+    assertEquals(0, beyond.index());
   }
 
   @Test
@@ -53,13 +82,10 @@ class StopOrderTest {
             .withPredecessors(Optional.empty(), List.of("missing"))
             .withSequence(Optional.of(new ClientSequence("a", 2)));
     assertInstanceOf(Accepted.class, cluster.awaitResult(submit(cease)));
-    Submit later =
-        new Submit("operator:test", createInstruction("later", "north"), Optional.empty())
-            .withSequence(Optional.of(new ClientSequence("a", 3)));
-    Outcome outcome = cluster.awaitResult(submit(later));
-    KnownIssue.expectFailure(
-        "a cease that passed a request refuses its own client's higher sequences",
-        () -> assertInstanceOf(Accepted.class, outcome));
+    assertInstanceOf(Refused.class, submitInSequence("other", new ClientSequence("b", 3)));
+    assertInstanceOf(Refused.class, submitInSequence("missing", new ClientSequence("a", 1)));
+    cluster.restartReplica(cluster.awaitLeader());
+    assertInstanceOf(Accepted.class, submitInSequence("later", new ClientSequence("a", 3)));
   }
 
   @Test
@@ -75,6 +101,13 @@ class StopOrderTest {
     KnownIssue.expectFailure(
         "after orders nothing if it names a resubmitted id",
         () -> assertTrue(firstIndex < thirdIndex));
+  }
+
+  private Outcome submitInSequence(String id, ClientSequence sequence) {
+    return cluster.awaitResult(
+        submit(
+            new Submit("operator:test", createInstruction(id, "north"), Optional.empty())
+                .withSequence(Optional.of(sequence))));
   }
 
   private InstructionRequest createInstruction(String id, String regionId) {

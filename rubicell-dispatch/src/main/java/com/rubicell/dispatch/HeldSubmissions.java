@@ -138,13 +138,19 @@ final class HeldSubmissions {
     timeoutListener.run();
   }
 
-  /** Returns whether the submission's own timeout ends its wait for {@code awaitedId}. */
+  /**
+   * Returns whether the submission's own timeout ends its wait for {@code awaitedId}. It does for a
+   * cancellation's target that is no predecessor too, because that may itself follow the
+   * cancellation.
+   */
   private boolean endsWait(Wait wait, String awaitedId) {
     Submit submission = wait.item.getSubmission();
     boolean isHeld = waitsByHeldId.containsKey(awaitedId);
     return wait.precedingIds.contains(awaitedId)
         ? !isHeld && submission.isStop()
-        : !isHeld || submission.isCease();
+        : !isHeld
+            || submission.isCease()
+            || submission.afterId().filter(awaitedId::equals).isEmpty();
   }
 
   /** Returns whether it removed the last awaited id. */

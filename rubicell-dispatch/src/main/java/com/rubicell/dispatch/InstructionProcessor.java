@@ -33,6 +33,7 @@ import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -182,6 +183,19 @@ public final class InstructionProcessor {
         responder.accept(new DispatchReply.OutcomeUnknown());
         return Cost.ZERO;
       }
+      if (request.issuedAtMillis() > timeMillis + EventStore.MAX_REFUSED_LEAD_MILLIS
+          && !InstructionDecision.isTimelyStop(submission, log)) {
+        responder.accept(
+            new DispatchReply.Refused(
+                RefusalReason.INVALID,
+                0,
+                0,
+                "issued_at "
+                    + Instant.ofEpochMilli(request.issuedAtMillis())
+                    + " is over 24 hours after journal time "
+                    + Instant.ofEpochMilli(timeMillis)));
+        return Cost.ZERO;
+      }
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);
       DispatchEntry entry = decision.createEntry(item.getDivision());
       index = appendDecision(submission, passedIds, entry, timeMillis);
@@ -294,7 +308,12 @@ public final class InstructionProcessor {
       int remainingPollCount,
       DecisionTimes times,
       Consumer<DispatchReply> responder) {
-    EventStatus status = state.getEvents().findDecision(instructionId).orElseThrow();
+    EventStatus status = state.getEvents().findDecision(instructionId).orElse(null);
+    if (status == null) {
+      // It has expired while this answer waited.
+      responder.accept(new DispatchReply.OutcomeUnknown());
+      return;
+    }
     Decision decision = (Decision) status.event();
     if (!decision.requestDigest().equals(requestDigest)) {
       responder.accept(

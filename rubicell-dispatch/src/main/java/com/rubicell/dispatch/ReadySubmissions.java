@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
 import java.util.ArrayDeque;
@@ -103,9 +102,6 @@ final class ReadySubmissions {
       Set<String> awaitedIds = new LinkedHashSet<>();
       for (QueuedSubmission waiting : waitingItems) {
         awaitedIds.addAll(waiting.getSubmission().collectPredecessorIds());
-        if (waiting.getSubmission().instruction() instanceof CancellationRequest cancellation) {
-          awaitedIds.add(cancellation.targetId());
-        }
       }
       failedSearch = Optional.of(new FailedSearch(floods.getVersion(), awaitedIds));
     }
@@ -129,8 +125,6 @@ final class ReadySubmissions {
       if (isCandidate.test(item)
           && !earlierRegions.intersects(request)
           && (!floodRegions.intersects(request) || (!isInFlood && floods.mayPassFloods(item)))
-          && !(request instanceof CancellationRequest cancellation
-              && earlierIds.contains(cancellation.targetId()))
           && item.getSubmission().collectPredecessorIds().stream()
               .noneMatch(earlierIds::contains)) {
         return Optional.of(item);

@@ -107,8 +107,7 @@ final class StopExpediter {
     boolean followsQueuedItem =
         submission.collectPredecessorIds().stream().anyMatch(ready::containsId);
     return switch (submission.instruction()) {
-      case CancellationRequest request ->
-          !followsQueuedItem && !ready.containsId(request.targetId());
+      case CancellationRequest _ -> !followsQueuedItem;
       // A cease that it passed would be out of order, although that may start sooner.
       case InstructionRequest request
           when request.startAtMillis().orElse(0L) > log.getTimeMillis() ->

@@ -3,7 +3,6 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.InstructionProcessor.Cost;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
-import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -138,9 +137,6 @@ final class SubmissionQueue {
 
   private SequencedSet<String> collectMissingIds(Submit submission) {
     SequencedSet<String> ids = submission.collectRequiredIds();
-    if (submission.instruction() instanceof CancellationRequest request) {
-      ids.add(request.targetId());
-    }
     ids.removeIf(this::isOrdered);
     return ids;
   }

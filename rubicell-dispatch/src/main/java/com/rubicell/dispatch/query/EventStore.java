@@ -5,6 +5,7 @@ import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply.EventStatus;
 import com.rubicell.dispatch.request.SpanInForce;
+import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.RemovedIn;
 import com.rubicell.protocol.Since;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,6 +26,12 @@ import java.util.Optional;
  */
 public final class EventStore {
   public static final long RETENTION_MILLIS = 86_400_000;
+
+  /**
+   * An {@code issued_in_future} refusal is final, so it is kept until its issue time has left the
+   * feed. A request that is further ahead than this gets no entry.
+   */
+  public static final long MAX_REFUSED_LEAD_MILLIS = RETENTION_MILLIS;
 
   /** Open spans have their own limit, but removed bookings need one: this part of the store. */
   private static final int REMOVED_BOOKING_BYTES_DIVISOR = 16;
@@ -230,11 +237,7 @@ public final class EventStore {
     var endsMillis = new LongArrayList();
     for (int position = 0; position < retained.chunk().getEventCount(); position++) {
       EventStatus status = retained.chunk().getEvent(position);
-      long endMillis =
-          keepsRemovedBookings
-                  && status.event() instanceof DispatchEvent.InstructionAccepted accepted
-              ? accepted.getSpan().endMillis() - RETENTION_MILLIS
-              : 0;
+      long endMillis = keepsRemovedBookings ? computeRepetitionEndMillis(status) : 0;
       for (SpanInForce remainder : status.spans()) {
         endMillis = Math.max(endMillis, findEndMillis(remainder));
       }
@@ -246,6 +249,18 @@ public final class EventStore {
     endsMillis.sort(null);
     return new RetainedChunk(
         remaining, endsMillis.isEmpty() ? 0 : endsMillis.getLong((endsMillis.size() - 1) / 2));
+  }
+
+  /** Returns the time that the feed must have expired before a caller may repeat the request. */
+  private static long computeRepetitionEndMillis(EventStatus status) {
+    return switch (status.event()) {
+      case DispatchEvent.InstructionAccepted accepted ->
+          accepted.getSpan().endMillis() - RETENTION_MILLIS;
+      case DispatchEvent.InstructionRefused refused
+          when refused.reason() == RefusalReason.ISSUED_IN_FUTURE ->
+          status.timeMillis() + MAX_REFUSED_LEAD_MILLIS;
+      default -> 0;
+    };
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.request;
 
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.ClientSequence;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Fields;
@@ -93,6 +94,9 @@ public sealed interface DispatchRequest
     public SequencedSet<String> collectPredecessorIds() {
       var ids = new LinkedHashSet<>(precedingIds);
       afterId.ifPresent(ids::add);
+      if (instruction instanceof CancellationRequest cancellation) {
+        ids.add(cancellation.targetId());
+      }
       ids.remove(instruction.instructionId());
       return ids;
     }

@@ -27,23 +27,39 @@ public final class IssueOrder {
   /** The highest accepted sequences for each region's latest issue time. */
   private final Map<Integer, Map<Client, Long>> sequencesByRegion = new TreeMap<>();
 
+  /** The ceases of each region's latest issue time that passed a request, and have a sequence. */
+  private final Map<Integer, PassingCease> passingCeaseByRegion = new TreeMap<>();
+
   private final PassedRequests passedRequests;
 
   private record Client(String caller, String clientId) {}
 
   record RegionSequence(int regionIndex, String caller, ClientSequence sequence) {}
 
+  record PassingCease(String instructionId, RegionSequence sequence) {
+    boolean precedes(Submit submission) {
+      return submission.caller().equals(sequence.caller())
+          && submission
+              .clientSequence()
+              .filter(other -> other.clientId().equals(sequence.sequence().clientId()))
+              .filter(other -> other.sequence() > sequence.sequence().sequence())
+              .isPresent();
+    }
+  }
+
   record Snapshot(
       long[] latestIssueMillisByRegion,
       List<Overtake> overtakes,
-      @Since(6) List<RegionSequence> sequences) {
-    static final Snapshot EMPTY = new Snapshot(new long[0], List.of(), List.of());
+      @Since(6) List<RegionSequence> sequences,
+      @Since(7) List<PassingCease> passingCeases) {
+    static final Snapshot EMPTY = new Snapshot(new long[0], List.of(), List.of(), List.of());
   }
 
   IssueOrder(Snapshot snapshot) {
     latestIssueMillisByRegion = new LongArrayList(snapshot.latestIssueMillisByRegion());
     passedRequests = new PassedRequests(snapshot.overtakes());
     snapshot.sequences().forEach(this::recordSequence);
+    snapshot.passingCeases().forEach(this::addPassingCease);
   }
 
   Snapshot captureSnapshot() {
@@ -58,13 +74,17 @@ public final class IssueOrder {
                             client.caller(),
                             new ClientSequence(client.clientId(), sequence)))));
     return new Snapshot(
-        latestIssueMillisByRegion.toLongArray(), passedRequests.listOvertakes(), sequences);
+        latestIssueMillisByRegion.toLongArray(),
+        passedRequests.listOvertakes(),
+        sequences,
+        List.copyOf(passingCeaseByRegion.values()));
   }
 
   void recordAcceptance(int regionIndex, long issuedAtMillis) {
     latestIssueMillisByRegion.size(Math.max(latestIssueMillisByRegion.size(), regionIndex + 1));
     if (latestIssueMillisByRegion.set(regionIndex, issuedAtMillis) != issuedAtMillis) {
       sequencesByRegion.remove(regionIndex);
+      passingCeaseByRegion.remove(regionIndex);
     }
   }
 
@@ -79,6 +99,21 @@ public final class IssueOrder {
     if (sequences.size() < MAX_CLIENT_COUNT || sequences.containsKey(client)) {
       sequences.put(client, accepted.sequence().sequence());
     }
+  }
+
+  /** Records the sequence of the region's last acceptance, if that cease has passed a request. */
+  void recordPassingCease(String instructionId, RegionSequence accepted) {
+    int regionIndex = accepted.regionIndex();
+    if (passedRequests
+        .findCeaseId(regionIndex, latestIssueMillisByRegion.getLong(regionIndex))
+        .filter(instructionId::equals)
+        .isPresent()) {
+      addPassingCease(new PassingCease(instructionId, accepted));
+    }
+  }
+
+  private void addPassingCease(PassingCease cease) {
+    passingCeaseByRegion.put(cease.sequence().regionIndex(), cease);
   }
 
   public PassedRequests getPassedRequests() {
@@ -109,11 +144,17 @@ public final class IssueOrder {
             () ->
                 passedRequests
                     .findPassingCeaseId(submission, regionIndex)
+                    .filter(ceaseId -> !followsBySequence(submission, regionIndex, ceaseId))
                     .map(
                         ceaseId ->
                             "the cease '"
                                 + ceaseId
                                 + "' of the same issued_at, which passed this request or one that may follow it"));
+  }
+
+  private boolean followsBySequence(Submit submission, int regionIndex, String ceaseId) {
+    PassingCease cease = passingCeaseByRegion.get(regionIndex);
+    return cease != null && cease.instructionId().equals(ceaseId) && cease.precedes(submission);
   }
 
   private Optional<String> compareSequence(

@@ -48,12 +48,18 @@ public final class PassedRequests {
    */
   Optional<String> findPassingCeaseId(Submit submission, int regionIndex) {
     long issuedAtMillis = submission.instruction().issuedAtMillis();
-    return Optional.ofNullable(ceaseIdByRegionTime.get(new RegionTime(regionIndex, issuedAtMillis)))
+    return findCeaseId(regionIndex, issuedAtMillis)
         .filter(
             ceaseId ->
                 submission.isCease()
                     ? isPassed(submission.instruction().instructionId(), issuedAtMillis)
                     : !submission.collectPredecessorIds().contains(ceaseId));
+  }
+
+  /** Returns the last cease of that issue time that passed a request in the region. */
+  Optional<String> findCeaseId(int regionIndex, long issuedAtMillis) {
+    return Optional.ofNullable(
+        ceaseIdByRegionTime.get(new RegionTime(regionIndex, issuedAtMillis)));
   }
 
   private void addOvertake(Overtake overtake) {

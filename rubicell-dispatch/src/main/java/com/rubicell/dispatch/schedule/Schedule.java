@@ -297,8 +297,9 @@ public final class Schedule {
 
   private void recordSequence(Instruction instruction, ClientSequence sequence) {
     for (int regionIndex : instruction.getRegionIndexes()) {
-      issueOrder.recordSequence(
-          new IssueOrder.RegionSequence(regionIndex, instruction.caller(), sequence));
+      var accepted = new IssueOrder.RegionSequence(regionIndex, instruction.caller(), sequence);
+      issueOrder.recordSequence(accepted);
+      issueOrder.recordPassingCease(instruction.instructionId(), accepted);
     }
   }
 

@@ -74,6 +74,23 @@ class EventStoreTest {
   }
 
   @Test
+  void fullStoreKeepsAFutureRefusalUntilItsIssueTimeHasExpired() {
+    long issuedAtMillis = 1_000 + EventStore.MAX_REFUSED_LEAD_MILLIS;
+    store.setMaxSnapshotBytes(100_000);
+    store.addEvent(
+        1,
+        1_000,
+        new DispatchEvent.InstructionRefused(
+            "early", "", Digest.ZERO, RefusalReason.ISSUED_IN_FUTURE, 0, ""));
+    addEvents(2, 3 * CHUNK_SIZE, issuedAtMillis - 1);
+    assertTrue(store.findDecision("i2").isEmpty());
+    assertTrue(store.findDecision("early").isPresent());
+    addEvents(3 * CHUNK_SIZE + 1, 5 * CHUNK_SIZE, issuedAtMillis);
+    assertTrue(store.findDecision("early").isEmpty());
+    assertTrue(store.hasExpiredSince(issuedAtMillis));
+  }
+
+  @Test
   void snapshotStopsGrowingAfterTheFirstDay() {
     int eventsPerHour = 4_000;
     long[] snapshotBytesByDay = new long[3];

@@ -97,7 +97,8 @@ public final class GatewayDelivery implements EnrolmentView {
         TimeUnit.MILLISECONDS.toNanos(grantIntervalMillis),
         () -> {
           leaderTracker.findLeader(JournalIds.DISPATCH).ifPresent(this::requestGrant);
-          grantMonitor.advanceTime(grantIntervalMillis);
+          grantMonitor.advanceTime(
+              grantIntervalMillis, leaderTracker.reachesFollower(JournalIds.DISPATCH));
           leaderTracker.setServiceMillis(JournalIds.DISPATCH, grantMonitor.computeServiceMillis());
           lookupClient.sendRequest();
           clock.setInputLagMillis(sink.getInputLagMillis());

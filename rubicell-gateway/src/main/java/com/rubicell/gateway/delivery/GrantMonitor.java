@@ -28,9 +28,15 @@ final class GrantMonitor {
     }
   }
 
-  /** {@code intervalMillis} leaves out a pause of this gateway, which is not the leader's fault. */
-  void advanceTime(int intervalMillis) {
+  /**
+   * {@code intervalMillis} leaves out a pause of this gateway, which is not the leader's fault. Nor
+   * is a gap in which no follower answers.
+   */
+  void advanceTime(int intervalMillis, boolean reachesFollower) {
     outage.advanceTime(intervalMillis);
+    if (outage.isTimedOut() && !reachesFollower) {
+      outage = new OutageDetector(settings, DeliveryTiming.STALL_MILLIS);
+    }
   }
 
   /**

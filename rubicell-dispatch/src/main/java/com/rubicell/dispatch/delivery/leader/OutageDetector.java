@@ -66,7 +66,7 @@ public final class OutageDetector {
     return isRecurring;
   }
 
-  boolean isTimedOut() {
+  public boolean isTimedOut() {
     return sinceServiceMillis > timeoutMillis;
   }
 

@@ -96,6 +96,8 @@ type Notice = { index: number; time: string } & (
 interface Outcome {
   /** Added by the page, to the instruction in force in the selected region. */
   regionDelivery?: Delivery;
+  /** Equal for the copies of a request that was refused as an id conflict. */
+  conflict_digest?: string;
   index: number;
   time: string;
   instruction_id: string;

@@ -78,6 +78,14 @@ final class ConsoleCalendarTest {
       browser.clickText("settlement", "Earlier");
       browser.waitForText("#day-metrics", "Published periods\\s+48\\s+of 48 ");
       assertFalse(browser.findElement("#statement").isDisplayed());
+      long sundayPeriod = sunday.atTime(12, 0).toEpochSecond(ZoneOffset.UTC) / 1800;
+      browser.openRoute("settlement?period=" + sundayPeriod);
+      browser.waitForText("#statement", "Period 27 · " + sunday + "[\\s\\S]*Net amount");
+      assertEquals(
+          true,
+          browser.driver.executeScript(
+              "return arguments[0].getBoundingClientRect().bottom < innerHeight",
+              browser.findElement("#statement h1")));
       browser.openRoute("settlement?date=" + findLastSunday(sunday.withMonth(3)));
       browser.waitForText("#period-range", "1–46 of 46");
       browser.waitForText("#periods", "00:30 GMT\\s+No statement\\s+02:00 BST");

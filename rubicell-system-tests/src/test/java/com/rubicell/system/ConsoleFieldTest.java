@@ -90,7 +90,7 @@ final class ConsoleFieldTest {
     assertEquals(200, submitInstruction("in-force", LONG_REGION_ID, 2000));
     assertEquals(409, submitInstruction("in-force", LONG_REGION_ID, 3000));
     assertEquals(422, submitInstruction("too-large", "north", 9_000_000));
-    browser.waitForText("#instructions", "in-force\\s+id conflict operator:operator");
+    browser.waitForText("#instructions", "in-force w+\\s+id conflict operator:operator");
     for (int i = 0; i < 110; i++) {
       assertEquals(200, submitInstruction("idle-" + i, "north", 0));
     }
@@ -156,6 +156,13 @@ final class ConsoleFieldTest {
     browser.driver.navigate().refresh();
     browser.waitForText("#drill-down tbody", "^home-34 north");
     assertEquals("home", browser.findElement("#drill-down input").getDomProperty("value"));
+
+    browser.clickText("drill-down", "Regions");
+    browser.waitForText("#drill-down tbody", "north");
+    browser.findElement("#drill-down input").sendKeys("www");
+    browser.waitForText("#drill-down tbody", "^(?!.*north)");
+    browser.clickElement(By.cssSelector("[title$='period " + statement.settlementPeriod() + "']"));
+    browser.waitForText("#drill-down tbody", "north");
   }
 
   @Test

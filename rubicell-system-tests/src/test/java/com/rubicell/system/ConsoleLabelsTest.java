@@ -55,6 +55,30 @@ final class ConsoleLabelsTest {
     browser.waitForText("dialog .warning", "1 of 4 setpoints.*The others may run");
   }
 
+  @Test
+  void showsAnErrorIfOnlyIdleBatteriesCountAsStopped() throws Exception {
+    editAnswers(
+        "if (body.delivery) body.delivery = {applied: 0, superseded: 0, undelivered: 0, unconfirmed: 0, idle: 1, continued: 0, pending: 1}");
+    browser.clickText("control-room", "Cease north");
+    browser.submitCease();
+
+    browser.waitForText("dialog .error", "1 of 2 batteries were idle or have confirmed");
+  }
+
+  @Test
+  void listsTheCopiesOfAnIdConflictOnce() {
+    assertEquals(
+        List.of("b", "a"),
+        browser.driver.executeScript(
+            """
+            const createCopy = (digest, second) =>
+              ({index: 7, time: `2020-01-01T00:00:0${second}Z`, conflict_digest: digest});
+            return import('/event-history.js').then(({retainEvents}) =>
+              retainEvents([createCopy('a', 1)], [createCopy('a', 0), createCopy('b', 2), createCopy('b', 3)])
+                .map(event => event.conflict_digest));
+            """));
+  }
+
   /** The page's clock is advanced, so that the test does not wait for a lease. */
   @ParameterizedTest
   @CsvSource({"2, 0", "0, 2"})

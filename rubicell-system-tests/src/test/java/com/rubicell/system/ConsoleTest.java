@@ -202,6 +202,8 @@ final class ConsoleTest {
     browser.findElement("#restriction-search").sendKeys("third\n");
     browser.waitForText("#restriction-summary", "1 scheduled or in force for third");
     assertFalse(browser.findElement("#restrictions").getText().contains("away-first"));
+    browser.openRoute("control-room?restricted=away-first");
+    browser.waitForText("#restriction-summary", "1 scheduled or in force for away-first");
   }
 
   @Test
@@ -283,6 +285,7 @@ final class ConsoleTest {
         fixture.cluster.pauseNode(node);
       }
       browser.waitForText("#alarms", "No quorum");
+      browser.waitForText("#instructions", "Not known without a quorum");
       browser.waitForText("#nodes", "0 unreachable\\s+1 unreachable\\s+2 unreachable");
       browser.waitForText("#metrics", "Instructed\\s+–");
       browser.setViewport(1280, 720);

@@ -53,8 +53,10 @@ final class ConsoleOverview {
     latest.events().ifPresent(reply -> status.setAll(formatEvents(reply)));
     ArrayNode idConflicts = status.putArray("id_conflicts");
     for (RecentIdConflicts.Conflict conflict : latest.idConflicts()) {
-      idConflicts
-          .addObject()
+      ObjectNode element = idConflicts.addObject();
+      conflict.regionIds().forEach(element.putArray("regions")::add);
+      conflict.requestDigest().ifPresent(digest -> element.put("conflict_digest", digest.toString()));
+      element
           .put("index", conflict.entryIndex())
           .put("time", Instant.ofEpochMilli(conflict.timeMillis()).toString())
           .put("instruction_id", conflict.instructionId())

@@ -1,5 +1,7 @@
 package com.rubicell.api.route;
 
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -250,6 +252,7 @@ public final class InstructionRoutes {
                 outcome ->
                     request.resume(
                         () -> {
+                          recordIdConflict(submission, outcome);
                           answerConsumer.accept(
                               recordOutcome(
                                   request, submission.instruction().instructionId(), outcome));
@@ -260,21 +263,29 @@ public final class InstructionRoutes {
                         })));
   }
 
+  private void recordIdConflict(DispatchRequest.Submit submission, DispatchReply outcome) {
+    if (outcome instanceof DispatchReply.Refused refused
+        && refused.reason() == RefusalReason.ID_CONFLICT) {
+      OperatorRequest request = submission.instruction();
+      idConflicts.addConflict(
+          new RecentIdConflicts.Conflict(
+              environment.getWallClockMillis(),
+              request.instructionId(),
+              refused.index(),
+              submission.caller(),
+              Optional.of(request.computeDigest()),
+              request instanceof InstructionRequest instruction
+                  ? instruction.regionIds().isEmpty() ? List.of("*") : instruction.regionIds()
+                  : List.of()));
+    }
+  }
+
   private ObjectNode recordOutcome(
       ApiRequest request, String instructionId, DispatchReply outcome) {
     if (outcome instanceof DispatchReply.Refused refused && !refused.reason().isFinal()) {
       environment.execute(
           () ->
               refusalListener.recordRefusal(instructionId, request.getCaller(), refused.reason()));
-    }
-    if (outcome instanceof DispatchReply.Refused refused
-        && refused.reason() == RefusalReason.ID_CONFLICT) {
-      idConflicts.addConflict(
-          new RecentIdConflicts.Conflict(
-              environment.getWallClockMillis(),
-              instructionId,
-              refused.index(),
-              request.getCaller().toString()));
     }
     ObjectNode answer =
         outcome instanceof DispatchReply.Revoked

@@ -1,5 +1,8 @@
 package com.rubicell.api.route;
 
+import com.rubicell.protocol.Digest;
+import com.rubicell.protocol.Since;
+import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -10,8 +13,11 @@ import java.util.List;
 public final class RecentIdConflicts {
   private static final int MAX_CONFLICT_COUNT = 20;
 
-  /** {@code entryIndex} is that of the entry which had decided the id. */
-  public record Conflict(long timeMillis, String instructionId, long entryIndex, String caller) {}
+  /**
+   * {@code entryIndex} is that of the entry which had decided the id. Copies of one request have the
+   * same {@code requestDigest}. The region {@code *} is the whole fleet, and a cancellation has none.
+   */
+  public record Conflict(long timeMillis, String instructionId, long entryIndex, String caller, @Since(7) Optional<Digest> requestDigest, @Since(7) List<String> regionIds) {}
 
   private final ArrayDeque<Conflict> conflicts = new ArrayDeque<>();
 

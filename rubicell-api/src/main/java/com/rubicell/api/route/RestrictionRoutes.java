@@ -58,10 +58,10 @@ public final class RestrictionRoutes {
         "/v1/restrictions/import", ApiRouter.ADMINISTRATORS, MAX_BODY_BYTES, this::handleImport);
     router.addPost(
         "/v1/restrictions/end", ApiRouter.ADMINISTRATORS, MAX_BODY_BYTES, this::handleEnd);
-    router.addGet("/v1/restrictions/:id", ApiRouter.READERS, this::handleLookup);
   }
 
   public void registerListing(ApiRouter router) {
+    router.addGet("/v1/restrictions/:id", ApiRouter.READERS, this::handleLookup);
     router.addGet(
         "/v1/restrictions?zone_id&battery_id&region_id&include_ended&after&limit",
         ApiRouter.READERS,

@@ -15,7 +15,7 @@ const MIN_IDLE_WATTS = 100;
 
 /** Moves and retirements take effect at a period's start, and the counts omit those batteries. */
 const DEPARTURE_WARNING =
-  "A battery that left at the start of this period may run until its lease ends.";
+  "If a battery left at the start of this period, it may run until its lease ends.";
 
 export class CeaseProgress {
   #lastLevelMillis = performance.now();
@@ -67,9 +67,11 @@ export class CeaseProgress {
     if (flowingRegions.length > 0) {
       const watts = sumValues(flowingRegions, computeUnstoppedWatts);
       const ids = formatIds(flowingRegions.map((region) => region.region_id));
+      const homeWatts = sumValues(flowingRegions, computeExcusedWatts);
+      const homes = homeWatts === 0 ? "" : `, apart from the homes' own ${formatPower(homeWatts)}`;
       return [
         severity === "error" ? "error" : "warning",
-        `${text} ${formatPower(watts)} is still metered in ${ids}.`,
+        `${text} ${formatPower(watts)} is still metered in ${ids}${homes}.`,
       ];
     }
     const silentIds = regions.filter(isSilent).map((region) => region.region_id);
@@ -112,11 +114,12 @@ export class CeaseProgress {
     const totalCount = countSetpoints(delivery);
     const stoppedCount = delivery.applied + delivery.continued + delivery.idle;
     const mayIncludeResplits = totalCount > batteryCount;
+    const verb = delivery.idle > 0 ? "were idle or have confirmed" : "have confirmed";
     const text =
       `${formatCount(stoppedCount)} of ${formatCount(totalCount)} ` +
       (mayIncludeResplits
-        ? "setpoints, including those of re-splits and former batteries, have confirmed the stop."
-        : "batteries have confirmed the stop.");
+        ? `setpoints, including those of re-splits and former batteries, ${verb} the stop.`
+        : `batteries ${verb} the stop.`);
     if (stoppedCount > 0 && stoppedCount === totalCount && !this.#isReplaced) {
       return ["success", text];
     }
@@ -130,7 +133,7 @@ export class CeaseProgress {
       ];
     }
     return [
-      stoppedCount === 0 ? "error" : "warning",
+      stoppedCount === delivery.idle ? "error" : "warning",
       `${text} The others may run until their leases end.`,
     ];
   }
@@ -141,9 +144,14 @@ export class CeaseProgress {
  * setpoints, so the whole output is suspect if enough have failed.
  * @param {RegionStatus} region
  */
-function computeUnstoppedWatts(region) {
+function computeExcusedWatts(region) {
   const hasFailures = region.not_delivering_count > IDLE_SHARE_OF_CAPACITY * region.battery_count;
-  return Math.abs(region.metered_w - (hasFailures ? 0 : computeHomeWatts(region)));
+  return hasFailures ? 0 : computeHomeWatts(region);
+}
+
+/** @param {RegionStatus} region */
+function computeUnstoppedWatts(region) {
+  return Math.abs(region.metered_w - computeExcusedWatts(region));
 }
 
 /** @param {RegionStatus} region */

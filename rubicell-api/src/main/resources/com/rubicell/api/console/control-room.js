@@ -120,7 +120,7 @@ async function showOverview({ now_ms: nowMillis, journal_time_ms: journalMillis,
   const history = await updateEventHistory(status, journalMillis, signal);
   renderSchedule({ ...status, notices: history.notices });
   await refreshOutcomes(
-    status.outcomes,
+    status,
     history,
     regions.find((region) => region.region_id === regionId),
     journalMillis,

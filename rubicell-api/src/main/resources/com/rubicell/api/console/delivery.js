@@ -30,7 +30,7 @@ function listGroups(delivery) {
 export function renderBatteryCounts(delivery) {
   const groups = [...listGroups(delivery), { label: "idle", count: delivery.idle }];
   const counts = groups.map(({ label, count }) => `${formatCount(count)} ${label}`);
-  return `${counts.join(", ")} of ${formatCount(countSetpoints(delivery))} batteries`;
+  return `${counts.join(", ")} of ${formatCount(countSetpoints(delivery))} batteries, in the latest split`;
 }
 
 /**

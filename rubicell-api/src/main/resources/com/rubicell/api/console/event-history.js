@@ -76,15 +76,17 @@ export async function updateEventHistory(sample, journalMillis, signal) {
 
 /**
  * A restore reuses lost indexes, so journal time orders them first.
- * @template {{index: number, time: string}} FeedEvent
+ * @template {{index: number, time: string, conflict_digest?: string}} FeedEvent
  * @param {FeedEvent[]} retainedEvents newest first
  * @param {FeedEvent[]} sampledEvents in any order
  */
 export function retainEvents(retainedEvents, sampledEvents) {
-  const retainedKeys = new Set(retainedEvents.map(({ index, time }) => `${index} ${time}`));
-  return sampledEvents
-    .filter(({ index, time }) => !retainedKeys.has(`${index} ${time}`))
-    .concat(retainedEvents)
+  const eventsByKey = new Map(
+    sampledEvents
+      .concat(retainedEvents)
+      .map((event) => [`${event.index} ${event.conflict_digest ?? event.time}`, event]),
+  );
+  return [...eventsByKey.values()]
     .toSorted(
       (first, second) =>
         Date.parse(second.time) - Date.parse(first.time) || second.index - first.index,

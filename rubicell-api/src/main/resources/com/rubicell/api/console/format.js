@@ -24,7 +24,13 @@ const DATE_FORMAT = new Intl.DateTimeFormat(LOCALE, {
   month: "short",
   timeZone: TIME_ZONE,
 });
+const ISO_DATE_FORMAT = new Intl.DateTimeFormat("en-CA", { timeZone: TIME_ZONE });
 const ZONE_FORMAT = new Intl.DateTimeFormat(LOCALE, { timeZone: TIME_ZONE, timeZoneName: "short" });
+
+/** Returns the settlement day, such as 2027-01-31. @param {number} timeMillis */
+export function formatIsoDate(timeMillis) {
+  return ISO_DATE_FORMAT.format(timeMillis);
+}
 
 /** @param {Integer} count */
 export function formatCount(count) {

@@ -12,7 +12,7 @@ import {
 import { retainEvents } from "./event-history.js";
 import { formatCount, formatDateTime, formatIds, formatPower, formatTime } from "./format.js";
 import { getParameter, setParameters } from "./route.js";
-import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
+import { PagedTable, createNumberColumn, createTextColumn, describeEmptyTable } from "./table.js";
 
 const STATE_CLASS_NAMES = {
   accepted: "success",
@@ -87,13 +87,15 @@ async function fetchOutcomeInForce(region, outcomes, signal) {
 }
 
 /**
- * @param {Outcome[]} sampledOutcomes newest first
+ * @param {ClusterStatus} status
  * @param {import("./event-history.js").EventHistory} history
  * @param {RegionStatus | undefined} region the selected one
  * @param {number} journalMillis
  * @param {AbortSignal} signal
  */
-export async function refreshOutcomes(sampledOutcomes, history, region, journalMillis, signal) {
+export async function refreshOutcomes(status, history, region, journalMillis, signal) {
+  const sampledOutcomes = status.outcomes;
+  table.emptyText = describeEmptyTable(status.has_quorum);
   const { refusals, startMillis = journalMillis } = history;
   if (!pauseCheckbox.checked) {
     const conflicts = refusals.filter(

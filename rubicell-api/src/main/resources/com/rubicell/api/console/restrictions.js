@@ -1,6 +1,6 @@
 /** The network limits, opt-outs and reserves that have not ended. */
 
-import { fetchJson } from "./api.js";
+import { ApiError, fetchJson } from "./api.js";
 import { createSpan, getElement, getTypedElement } from "./dom.js";
 import { formatCount, formatDateTime, formatIds, formatPower, formatWattHours } from "./format.js";
 import { getParameter, setParameters } from "./route.js";
@@ -57,32 +57,52 @@ export async function refreshRestrictions(regionId, signal) {
   if (query === shownQuery && performance.now() - refreshMillis < REFRESH_INTERVAL_MILLIS) {
     return;
   }
-  const pages = await Promise.all(
-    listFilters(regionId, searchId).map((filter) => fetchPage(filter, signal)),
-  );
+  const pages = searchId
+    ? await searchRestrictions(searchId, signal)
+    : [await fetchPage(regionId && `region_id=${encodeURIComponent(regionId)}`, signal)];
   shownQuery = query;
   refreshMillis = performance.now();
-  const restrictions = pages.flatMap((page) => page.restrictions);
-  table.setRows(restrictions);
-  const count = formatCount(restrictions.length);
+  const restrictionsById = new Map(
+    pages.flatMap((page) => page.restrictions).map((each) => [each.restriction_id, each]),
+  );
+  table.setRows([...restrictionsById.values()]);
+  const count = formatCount(restrictionsById.size);
   const scope = searchId ? ` for ${searchId}, in any region` : "";
   getElement("restriction-summary").textContent = pages.every((page) => page.next_after === null)
     ? `${count} scheduled or in force${scope}`
     : `the first ${count} by id · select a region, or search, for the others`;
 }
 
-/** @param {string} regionId @param {string} searchId of a zone or a battery */
-function listFilters(regionId, searchId) {
-  if (searchId) {
-    return /^[\w-]{1,64}$/.test(searchId) ? [`zone_id=${searchId}`, `battery_id=${searchId}`] : [];
-  }
-  return [regionId ? `region_id=${encodeURIComponent(regionId)}` : ""];
-}
+/** @typedef {{restrictions: Restriction[], next_after: string | null}} RestrictionPage */
 
 /**
- * @param {string} filter @param {AbortSignal} signal
- * @returns {Promise<{restrictions: Restriction[], next_after: string | null}>}
+ * @param {string} id of a restriction, a zone or a battery @param {AbortSignal} signal
+ * @returns {Promise<RestrictionPage[]>}
  */
+async function searchRestrictions(id, signal) {
+  if (!/^[\w-]{1,64}$/.test(id)) {
+    return [];
+  }
+  const requests = [
+    fetchPage(`zone_id=${id}`, signal),
+    fetchPage(`battery_id=${id}`, signal),
+    fetchJson(`/v1/restrictions/${id}`, signal).then((/** @type {Restriction} */ restriction) => ({
+      restrictions: restriction.state === "ended" ? [] : [restriction],
+      next_after: null,
+    })),
+  ];
+  return Promise.all(requests.map((request) => request.catch(replaceUnknownId)));
+}
+
+/** @param {unknown} error @returns {RestrictionPage} */
+function replaceUnknownId(error) {
+  if (error instanceof ApiError && error.reason === "not_found") {
+    return { restrictions: [], next_after: null };
+  }
+  throw error;
+}
+
+/** @param {string} filter @param {AbortSignal} signal @returns {Promise<RestrictionPage>} */
 function fetchPage(filter, signal) {
   return fetchJson(
     `/v1/restrictions?limit=${MAX_RESTRICTION_COUNT}${filter && "&"}${filter}`,

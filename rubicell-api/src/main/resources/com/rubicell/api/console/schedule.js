@@ -11,15 +11,16 @@ import {
 } from "./format.js";
 import { formatReference } from "./instructions.js";
 import { setParameters } from "./route.js";
-import { PagedTable, createNumberColumn, createTextColumn } from "./table.js";
+import { PagedTable, createNumberColumn, createTextColumn, describeEmptyTable } from "./table.js";
 
 /** @type {PagedTable<Booking>} */
 const bookingTable = new PagedTable(
   [
     createTextColumn("Instruction", formatReference, (booking) =>
-      createLinkButton(formatReference(booking), () =>
-        setParameters({ instruction: booking.instruction_id ?? "" }),
-      ),
+      createLinkButton(formatReference(booking), () => {
+        setParameters({ instruction: booking.instruction_id ?? "" });
+        getElement("instructions").scrollIntoView({ block: "nearest" });
+      }),
     ),
     createTextColumn("Regions", (booking) => formatIds(booking.regions)),
     createTextColumn(
@@ -63,6 +64,7 @@ getElement("notices").append(noticeTable.element);
 
 /** @param {ClusterStatus} status */
 export function renderSchedule({ schedule, notices, has_quorum: hasQuorum }) {
+  bookingTable.emptyText = describeEmptyTable(hasQuorum);
   bookingTable.setRows(schedule.bookings);
   getElement("schedule-summary").textContent = hasQuorum
     ? `${formatCount(schedule.bookings.length)} of ${formatCount(schedule.booking_count)} bookings · those at risk first`

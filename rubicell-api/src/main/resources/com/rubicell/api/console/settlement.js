@@ -16,10 +16,17 @@ import {
   updateChildren,
 } from "./dom.js";
 import { NO_TABLE_STATE } from "./drill-down.js";
-import { formatCompleteness, formatCount, formatMoney, formatTime, formatZone } from "./format.js";
+import {
+  formatCompleteness,
+  formatCount,
+  formatIsoDate,
+  formatMoney,
+  formatTime,
+  formatZone,
+} from "./format.js";
 import { isProvisional, loadProvisionalStates } from "./provisional.js";
 import { getIntegerParameter, getParameter, setParameters } from "./route.js";
-import { showStatement } from "./statement.js";
+import { resetDrillDown, showStatement } from "./statement.js";
 
 const PERIODS_PER_PAGE = 48;
 
@@ -28,6 +35,9 @@ const PERIODS_PER_ROW = 12;
 
 /** The number of half hours on the day that summer time ends, which also fit on one page. */
 const MAX_SINGLE_PAGE_PERIODS = 50;
+
+/** The height of a statement's header and totals. */
+const MIN_VISIBLE_STATEMENT_PIXELS = 220;
 
 const SECONDS_PER_DAY = 86_400;
 const NO_SELECTION = { period: "", revision: "", path: "", ...NO_TABLE_STATE };
@@ -70,6 +80,7 @@ export const settlementView = {
     if (![shownPage.date, shownDateParameter].includes(getParameter("date"))) {
       getElement("settlement-data").hidden = true;
     }
+    resetDrillDown();
     showSelectedStatement();
     poller.restartPolling();
   },
@@ -84,11 +95,12 @@ function showSelectedStatement() {
   showStatement(revisionsByPeriod.get(getIntegerParameter("period") ?? -1) ?? []);
 }
 
-/** The statement follows the grid, which on a phone ends below the screen. */
+/** The statement follows the grid, which on a small screen ends near the bottom or below it. */
 function revealSelection() {
-  if (matchMedia("(width < 800px)").matches) {
-    getElement("selection").hidden = false;
-    getElement("selection").scrollIntoView();
+  const selection = getElement("selection");
+  selection.hidden = false;
+  if (selection.getBoundingClientRect().top > innerHeight - MIN_VISIBLE_STATEMENT_PIXELS) {
+    selection.scrollIntoView();
   }
 }
 
@@ -102,11 +114,24 @@ function selectLastPeriod(day) {
   return period - (period % PERIODS_PER_ROW) + PERIODS_PER_ROW - 1;
 }
 
+/**
+ * @param {string} date empty for the day of the selected period, or else the current one
+ * @param {AbortSignal} signal
+ * @returns {Promise<SettlementDay>}
+ */
+async function fetchDay(date, signal) {
+  /** @type {SettlementDay} */
+  const day = await fetchJson(date ? `/day?date=${encodeURIComponent(date)}` : "/day", signal);
+  const period = getIntegerParameter("period") ?? day.first_period;
+  return date || (period >= day.first_period && period <= day.last_period)
+    ? day
+    : fetchDay(formatIsoDate(period * day.period_s * 1000), signal);
+}
+
 /** @param {AbortSignal} signal */
 async function refreshPeriods(signal) {
   const date = getParameter("date");
-  /** @type {SettlementDay} */
-  const day = await fetchJson(date ? `/day?date=${encodeURIComponent(date)}` : "/day", signal);
+  const day = await fetchDay(date, signal);
   const dayLength = day.last_period - day.first_period + 1;
   const pageSize = dayLength <= MAX_SINGLE_PAGE_PERIODS ? dayLength : PERIODS_PER_PAGE;
   const lastPeriod = Math.max(
@@ -128,6 +153,7 @@ async function refreshPeriods(signal) {
   shownDateParameter = date;
   shownPage = { date: day.date, until: lastPeriod };
   showAlarms([]);
+  const wasHidden = getElement("settlement-data").hidden;
   getElement("settlement-data").hidden = false;
   getElement("settlement-data").classList.remove("stale");
   getElement("period-range").textContent =
@@ -147,6 +173,9 @@ async function refreshPeriods(signal) {
     ),
   );
   showSelectedStatement();
+  if (wasHidden && !getElement("selection").hidden) {
+    revealSelection();
+  }
 }
 
 /** @param {string} id @param {1 | -1} direction @param {boolean} leavesDay */
@@ -194,9 +223,12 @@ function renderPeriod(day, period, latest) {
       ariaPressed: String(period === getIntegerParameter("period")),
       // Tab leads from the selected period to its statement, and the arrow keys to other periods.
       tabIndex: period > (getIntegerParameter("period") ?? period) ? -1 : 0,
-      onclick: () => {
+      onclick: ({ detail: clickCount }) => {
         setParameters({ ...NO_SELECTION, ...shownPage, period, revision: latest.revision });
-        revealSelection();
+        // A key leaves the focused period in view, and Tab then leads to the statement.
+        if (clickCount > 0) {
+          revealSelection();
+        }
       },
     },
     createSpan(

@@ -65,6 +65,11 @@ export async function showStatement(revisions) {
   }
 }
 
+/** Makes the drill-down read its filter, order and page from the URL again. */
+export function resetDrillDown() {
+  shown.path = undefined;
+}
+
 /** @param {StatementSummary} summary */
 function createRevisionLink({ revision }) {
   return createLinkButton(`Show revision ${revision}`, () => setParameters({ revision }));

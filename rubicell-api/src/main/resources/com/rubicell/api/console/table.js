@@ -47,6 +47,11 @@ export function sortByMagnitude(column) {
   return { ...column, getSortKey: (row) => Math.abs(Number(column.getSortKey(row))) };
 }
 
+/** @param {boolean} hasQuorum */
+export function describeEmptyTable(hasQuorum) {
+  return hasQuorum ? "No rows" : "Not known without a quorum";
+}
+
 /**
  * What the user has chosen. `sort` is a column's position from 1, negative if descending, or 0.
  * @typedef {{sort: number, page: number}} TableState
@@ -63,6 +68,8 @@ export class PagedTable {
   #sortColumn;
   #sortDirection = 1;
   #pageIndex = 0;
+  /** Shown in place of the rows while there are none. */
+  emptyText = describeEmptyTable(true);
   /** @type {((state: TableState) => void) | undefined} */
   onchange;
   #header = createElement("tr", {});
@@ -165,7 +172,7 @@ export class PagedTable {
     this.#pager.hidden = pageCount === 1;
     this.#range.textContent =
       pageCount === 0
-        ? "No rows"
+        ? this.emptyText
         : `${formatCount(startIndex + 1)}–${formatCount(startIndex + rows.length)} of ${formatCount(this.#rows.length)}`;
     // A disabled button would lose the keyboard focus.
     this.#previousButton.ariaDisabled = String(this.#pageIndex === 0);

@@ -55,7 +55,9 @@ final class ConsoleOverview {
     for (RecentIdConflicts.Conflict conflict : latest.idConflicts()) {
       ObjectNode element = idConflicts.addObject();
       conflict.regionIds().forEach(element.putArray("regions")::add);
-      conflict.requestDigest().ifPresent(digest -> element.put("conflict_digest", digest.toString()));
+      conflict
+          .requestDigest()
+          .ifPresent(digest -> element.put("conflict_digest", digest.toString()));
       element
           .put("index", conflict.entryIndex())
           .put("time", Instant.ofEpochMilli(conflict.timeMillis()).toString())

@@ -1,7 +1,5 @@
 package com.rubicell.api.route;
 
-import com.rubicell.model.dispatch.InstructionRequest;
-import com.rubicell.model.dispatch.OperatorRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -17,6 +15,8 @@ import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.protocol.Environment;
 import com.rubicell.security.AccessRole;

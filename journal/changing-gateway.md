@@ -51,12 +51,27 @@ A lease is 80% to 100% of the hold timeout, by a hash of the battery's offset, w
 | **Draw that age from a second hash** | Chosen. One battery is replaced up to 3 s early or late, but the number that still run is right at each time |
 | Gateways report their leases' ends | Not built. A new leader would lack the lost gateways' reports, and it is a value for each battery that changes every 3 s |
 | Renew on a grid of journal time | Not built. Renewals would no longer share the writes of PUBACKs |
-| Offset the lost batteries in `released_w`, also under a new level | Not built. Each return would need a re-split, while the leader is busiest |
+| Offset the lost batteries in `released_w`, also under the same level | Not built. Each return would need a re-split, while the leader is busiest |
 
 This replaced two mechanisms: a detector of growing rosters, which chose between 6 s and 15 s, and a window without re-splits after an outage of all gateways. `LastOutage` keeps the one fact that
 they had covered, for batteries that no roster lists.
 
-**Cost.** An instruction can be accepted on a lost gateway's batteries for 8 to 14 s, where it was 6 s if none reconnected. If many reconnect, their capacity now ends up to 7 s sooner.
+## A new level during the loss
+
+The lost batteries stay available until their leases end, so a new level was accepted on their capacity, and their former power was not offset. The missing facts were which batteries no gateway can reach,
+and which setpoints those have. The leader already had both: each gateway's roster, and the index that it last acknowledged. `LostBatteries` treats them as opted out of any level that started after that index, with their setpoints as their output.
+
+| Option | Verdict |
+|---|---|
+| Treat every deprioritized battery so | No. A straggler's batteries do get setpoints, and a gateway with late grants stops its superseded ones |
+| A journaled link class for lost batteries | No class is free, and a new leader would still lack their setpoints |
+| **The leader's rosters, once a gateway has been silent for 2 s** | Chosen. It is the time after which a stall of all gateways refuses instructions, and after which a gateway's sums expire |
+| The same after 500 ms | Not built. Each short pause of a gateway would refuse feasible instructions, and re-split every region twice |
+
+In 600 field batteries at 1,500 kW, a reversal to -150 kW 1.5 s after the loss is 126 to 145 kW off from 8 to 10 s, while inverters still ramp, and 32 to 75 kW while the leases end. The lost third gives 500 kW.
+
+**Cost.** Under a newer level, the returns of lost batteries cause re-splits, at most four a second in each region. An instruction that needs the lost batteries is refused from 2 s after the loss, even if they return a second later.
+A leader that is elected during the loss takes the newest setpoints for those that the lost gateway had.
 
 ## The limit
 

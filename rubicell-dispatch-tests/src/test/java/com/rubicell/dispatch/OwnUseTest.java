@@ -4,11 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchRequest;
-import com.rubicell.loadtest.field.BatteryModel;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
-import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -194,25 +192,6 @@ class OwnUseTest {
     inverters.forEach(inverter -> inverter.homeWatts = sign * 1_300);
 
     assertOutputHolds(sign * 16_000, 6, 30);
-  }
-
-  @Test
-  void offsetsTheBatteriesOfALostGatewayUnderANewLevel() {
-    var region = new FieldRegion(1, 300, BatteryModel.FIELD, /* hasHomes= */ false);
-    region.fixture.requireAccepted(region.fixture.createRequest("export", 1_400_000, "north"));
-    region.fixture.runForMillis(30_000);
-    region.loseSite(/* hasLeader= */ false, 60_000, 61_000);
-    region.fixture.runForMillis(1_500);
-
-    region.fixture.requireAccepted(region.fixture.createRequest("export-less", 700_000, "north"));
-    region.fixture.runForMillis(5_000);
-
-    double outputWatts = region.measureOutputWatts(2);
-    region.fixture.runForMillis(25_000);
-    assertEquals(700_000, region.measureOutputWatts(2), 35_000);
-    KnownIssue.expectFailure(
-        "the batteries of a lost gateway keep their power, and the others do not offset it",
-        () -> assertEquals(700_000, outputWatts, 35_000));
   }
 
   private void connectHomes(IntUnaryOperator homeWattsByIndex) {

@@ -11,7 +11,9 @@ import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.TelemetrySample;
 import com.rubicell.dispatch.request.TelemetrySample.RegionSample;
 import com.rubicell.dispatch.schedule.Schedule;
+import com.rubicell.dispatch.split.LostBatteries;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -75,11 +77,16 @@ final class TelemetrySampler {
     Optional<Schedule.Level> level = state.getSchedule().findLevelInForce(regionIndex, timeMillis);
     long instructedWatts =
         level.map(current -> current.profile().computeWatts(timeMillis)).orElse(0L);
+    LostBatteries lost =
+        LostBatteries.collectBatteries(
+            delivery.listLostRosters(regionIndex), Long.MAX_VALUE, new BitSet(), timeMillis);
     long outputWatts =
         telemetry.output().deliveredWatts()
+            + lost.watts()
             + (state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
                 ? telemetry.output().uninstructedWatts()
                     + telemetry.ownUse().getWatts(OwnUseState.UNMETERED)
+                    + lost.sumReleasedWatts(region.getOwnUse())
                 : 0);
     long errorWatts = level.isPresent() ? outputWatts - instructedWatts : 0;
     long shortfallWatts =

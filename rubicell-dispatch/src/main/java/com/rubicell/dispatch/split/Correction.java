@@ -1,10 +1,12 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.delivery.leader.LostRoster;
 import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * How a region's setpoints differ from its level: they cover the level less {@code releasedWatts},
@@ -30,11 +32,25 @@ public record Correction(
   @FunctionalInterface
   public interface Source {
     Correction selectCorrection(int regionIndex, Profile level, long timeMillis);
+
+    /** Returns the region's batteries that no gateway can reach. */
+    default List<LostRoster> listLostRosters(int regionIndex) {
+      return List.of();
+    }
   }
 
   /** Returns whether the released output depends on which batteries are held. */
   boolean hasHomes() {
     return homeWatts != 0 || ownUse.countKnown() > 0;
+  }
+
+  /** The trim was bounded for another remainder, so it is limited to what fits any. */
+  Correction addReleasedWatts(long watts) {
+    return new Correction(
+        Math.min(trimThousandths, RegionSplit.MAX_TRIM_THOUSANDTHS),
+        releasedWatts + watts,
+        homeWatts,
+        ownUse);
   }
 
   /** Returns the correction of a split that holds {@code offsets}, which must be connected. */

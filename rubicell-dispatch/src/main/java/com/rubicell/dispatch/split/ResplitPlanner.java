@@ -73,7 +73,12 @@ public final class ResplitPlanner {
   private boolean isPausing;
 
   private record Check(
-      long timeMillis, long changeCount, SetpointFit fit, Correction correction, Misfit misfit) {}
+      long timeMillis,
+      long changeCount,
+      SetpointFit fit,
+      Correction correction,
+      LostBatteries lost,
+      Misfit misfit) {}
 
   /** A region has kept the direction {@code sign} without a rotation since {@code startMillis}. */
   private record SteadyRun(int sign, long startMillis) {}
@@ -220,23 +225,32 @@ public final class ResplitPlanner {
       fit = new SetpointFit(assignment, splitter.decodeColumns(assignment.split()));
       slicedBatteryCount += region.getOffsetCount() / CHECK_COST_DIVISOR;
     }
+    LostBatteries lost =
+        splitter.findLostBatteries(
+            regionIndex, level.profile(), assignment.startIndex(), timeMillis);
     Profile remainder =
-        fit.applyHeldOffsets(correction, region).computeRemainder(level.profile(), timeMillis);
+        fit.applyHeldOffsets(lost.applyTo(correction), region)
+            .computeRemainder(level.profile(), timeMillis);
     if (startRotationIfDue(regionIndex, Long.signum(remainder.computeWatts(timeMillis)), timeMillis)
         && rotateBatteries(level, assignment, correction, timeMillis)) {
       return true;
     }
     if (check == null
         || !check.correction().equals(correction)
+        || !check.lost().equals(lost)
         || check.changeCount() != region.getChangeCount()
         || check.fit().getSetpointIndex() != assignment.setpointIndex()) {
       Misfit misfit =
-          fit.assessMisfit(
-              SetpointLimits.limitRegion(state, regionIndex, timeMillis, remainder.getEndMillis()),
-              remainder,
-              correction,
-              timeMillis);
-      check = new Check(timeMillis, region.getChangeCount(), fit, correction, misfit);
+          fit.holdsAnyOf(lost.offsets())
+              ? Misfit.MATERIAL
+              : fit.assessMisfit(
+                  lost.limitRegion(
+                      SetpointLimits.limitRegion(
+                          state, regionIndex, timeMillis, remainder.getEndMillis())),
+                  remainder,
+                  lost.applyTo(correction),
+                  timeMillis);
+      check = new Check(timeMillis, region.getChangeCount(), fit, correction, lost, misfit);
       lastCheckByRegion.put(regionIndex, check);
       slicedBatteryCount += MIN_RESPLIT_COST / 2;
     }

@@ -55,6 +55,10 @@ final class SetpointFit {
     return assignment.setpointIndex();
   }
 
+  boolean holdsAnyOf(BitSet offsets) {
+    return heldOffsets.intersects(offsets);
+  }
+
   /** Returns the correction under these setpoints. An offline battery serves its home. */
   Correction applyHeldOffsets(Correction correction, Region region) {
     if (!correction.equals(summedCorrection)) {

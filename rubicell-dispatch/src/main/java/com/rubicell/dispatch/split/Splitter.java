@@ -1,6 +1,7 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.leader.LostRoster;
 import com.rubicell.dispatch.fleet.Capacity;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.LimitedRegion;
@@ -107,26 +108,50 @@ public final class Splitter {
   /** Setpoints that sum to {@code profile}, for the part {@code level} of an accepted level. */
   record Draft(Profile level, Profile profile, int[][] setpointsByPoint) {}
 
-  /** What restrictions allow one split, and the batteries that they make it hold. */
-  private record Allowance(LimitedRegion region, BitSet reservedOffsets) {}
+  /** What restrictions and lost gateways allow one split, and the batteries that it must hold. */
+  private record Allowance(LimitedRegion region, BitSet reservedOffsets, LostBatteries lost) {}
 
   public ReserveHolder getReserves() {
     return reserves;
   }
 
-  private Allowance createAllowance(int regionIndex, Profile level, long timeMillis) {
+  private Allowance createAllowance(
+      int regionIndex, Profile level, long startIndex, long timeMillis) {
+    LostBatteries lost = findLostBatteries(regionIndex, level, startIndex, timeMillis);
     return new Allowance(
-        SetpointLimits.limitRegion(state, regionIndex, timeMillis, level.getEndMillis()),
+        lost.limitRegion(
+            SetpointLimits.limitRegion(state, regionIndex, timeMillis, level.getEndMillis())),
         level.isStop()
             ? new BitSet()
-            : reserves.listHeldOffsets(regionIndex, timeMillis, level.getEndMillis()));
+            : reserves.listHeldOffsets(regionIndex, timeMillis, level.getEndMillis()),
+        lost);
+  }
+
+  /** Returns the batteries that a level which starts with {@code startIndex} cannot reach. */
+  LostBatteries findLostBatteries(
+      int regionIndex, Profile level, long startIndex, long timeMillis) {
+    List<LostRoster> rosters = corrections.listLostRosters(regionIndex);
+    if (rosters.isEmpty() || level.isStop()) {
+      return LostBatteries.NONE;
+    }
+    LostBatteries lost =
+        LostBatteries.collectBatteries(
+            rosters,
+            startIndex,
+            reserves.listHeldOffsets(regionIndex, timeMillis, level.getEndMillis()),
+            timeMillis);
+    // Without a baseline, a level covers only the batteries that have its setpoints.
+    return state.getMarket().hasBaselineRule(state.getPeriod(timeMillis))
+        ? lost
+        : new LostBatteries(lost.offsets(), new BitSet(), 0);
   }
 
   /** Splits an instruction that starts now, and must be feasible for its whole duration. */
   public Result splitInstruction(int[] regionIndexes, Profile profile) {
     List<Allowance> allowances =
         Arrays.stream(regionIndexes)
-            .mapToObj(index -> createAllowance(index, profile, profile.startMillis()))
+            .mapToObj(
+                index -> createAllowance(index, profile, Long.MAX_VALUE, profile.startMillis()))
             .toList();
     int regionCount = regionIndexes.length;
     ParallelLoop loop = selectLoop(regionIndexes, profile);
@@ -236,7 +261,7 @@ public final class Splitter {
       long timeMillis) {
     int regionIndex = accepted.regionIndex();
     boolean isOrdered = bookings.prepareResplit(accepted, startIndex, cause, timeMillis);
-    Allowance allowance = createAllowance(regionIndex, accepted.profile(), timeMillis);
+    Allowance allowance = createAllowance(regionIndex, accepted.profile(), startIndex, timeMillis);
     return splitWithHomes(
         regionIndex,
         allowance,
@@ -401,11 +426,12 @@ public final class Splitter {
       Allowance allowance,
       RegionHistory history,
       Profile level,
-      Correction correction,
+      Correction loopCorrection,
       long startIndex,
       Cause cause,
       long timeMillis,
       Function<Correction, Draft> drafter) {
+    Correction correction = allowance.lost().applyTo(loopCorrection);
     BitSet heldOffsets =
         (cause == Cause.NEW_LEVEL && !correction.hasHomes()) || level.isStop()
             ? new BitSet()

@@ -3,6 +3,8 @@ package com.rubicell.dispatch.split;
 import static com.rubicell.dispatch.delivery.message.RegionOutput.GAIN_SCALE;
 
 import com.rubicell.dispatch.DispatchState;
+import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.delivery.leader.LostRoster;
 import com.rubicell.dispatch.delivery.leader.OwnUseSums;
 import com.rubicell.dispatch.delivery.leader.RegionTelemetry;
 import com.rubicell.dispatch.delivery.message.OwnUseState;
@@ -15,7 +17,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.function.IntFunction;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +37,7 @@ public final class TrimController implements Correction.Source {
   private static final int HOME_DEADBAND_DIVISOR = 16;
 
   private final DispatchState state;
-  private final IntFunction<RegionTelemetry> telemetrySource;
+  private final DeliveryCoordinator delivery;
   private final RegionTable<RegionLoop> loopByRegion = new RegionTable<>();
 
   private static final class RegionLoop {
@@ -53,10 +55,9 @@ public final class TrimController implements Correction.Source {
     private Correction selected = Correction.NONE;
   }
 
-  /** {@code telemetrySource} takes a region index. */
-  public TrimController(DispatchState state, IntFunction<RegionTelemetry> telemetrySource) {
+  public TrimController(DispatchState state, DeliveryCoordinator delivery) {
     this.state = state;
-    this.telemetrySource = telemetrySource;
+    this.delivery = delivery;
   }
 
   /** Updates the estimates of each region whose next sample is due. */
@@ -100,6 +101,11 @@ public final class TrimController implements Correction.Source {
         (int) thousandths, selected.releasedWatts(), selected.homeWatts(), selected.ownUse());
   }
 
+  @Override
+  public List<LostRoster> listLostRosters(int regionIndex) {
+    return delivery.listLostRosters(regionIndex);
+  }
+
   private int countFailedBatteries(int regionIndex) {
     return state
         .getFleet()
@@ -138,7 +144,7 @@ public final class TrimController implements Correction.Source {
   }
 
   private void updateEstimates(RegionLoop loop, int regionIndex, long timeMillis) {
-    RegionTelemetry telemetry = telemetrySource.apply(regionIndex);
+    RegionTelemetry telemetry = delivery.getTelemetry(regionIndex);
     // The estimates outlast a gap in the reports of connected batteries.
     if (telemetry.reportingBatteryCount() == 0
         && !state.getFleet().getRegion(regionIndex).copyConnectedOffsets().isEmpty()) {
@@ -211,7 +217,7 @@ public final class TrimController implements Correction.Source {
   /** A new leader starts from the terms of the region's last split. */
   private RegionLoop restoreLoop(int regionIndex, long timeMillis) {
     var loop = new RegionLoop();
-    updateHomes(loop, telemetrySource.apply(regionIndex), timeMillis);
+    updateHomes(loop, delivery.getTelemetry(regionIndex), timeMillis);
     Schedule.Assignment assignment = state.getSchedule().findAssignment(regionIndex).orElse(null);
     if (assignment == null) {
       return loop;

@@ -37,7 +37,7 @@ public record RegionSplit(
   /**
    * The part of a trim's bound that grows with the power: for inverters that deliver too little.
    */
-  private static final int MAX_TRIM_THOUSANDTHS = 700;
+  public static final int MAX_TRIM_THOUSANDTHS = 700;
 
   /** The parts of a trim's bound that apply at any power: for inverters that keep one output. */
   private static final long MAX_TRIM_BASE_WATTS = 10_000;

@@ -233,6 +233,11 @@ public final class DeliveryCoordinator {
     return leader != null && leader.isStopRequested(latest);
   }
 
+  /** Returns the region's batteries that only lost gateways have, on the leader. */
+  public List<LostRoster> listLostRosters(int regionIndex) {
+    return leader == null ? List.of() : leader.listLostRosters(regionIndex);
+  }
+
   /** Returns whether no gateway has been able to send for {@link DeliveryTiming#STALL_MILLIS}. */
   public boolean isStalled() {
     return leader != null && leader.isStalled();

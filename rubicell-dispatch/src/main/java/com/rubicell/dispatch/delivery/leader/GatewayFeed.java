@@ -41,6 +41,7 @@ final class GatewayFeed {
   /** Travels with the next update, which is at the latest the next grant. */
   private Optional<GatewayUpdate.ReportReceipt> unsentReceipt = Optional.empty();
 
+  private final AppliedSetpoints appliedSetpoints;
   private final OutageDetector usableGrants;
   private final OutageDetector promptGrants;
   private final int windowMillis;
@@ -78,6 +79,7 @@ final class GatewayFeed {
     this.environment = environment;
     setpointNanos = environment.getMonotonicNanos();
     this.feedId = state.getAppliedIndex();
+    appliedSetpoints = new AppliedSetpoints(state.listSetpoints(0, NO_REGIONS));
     // A gateway that lacks this change reports a gap, and then gets only the changes that it lacks.
     sentIndex = state.getFleetChangeIndex();
   }
@@ -134,6 +136,23 @@ final class GatewayFeed {
     return promptGrants.hasOutage() || isStraggler ? outageService : Service.NORMAL;
   }
 
+  /** Returns whether the gateway has been silent for so long that no new level relies on it. */
+  boolean isLost() {
+    return silentMillis >= DeliveryTiming.STALL_MILLIS && !hasRecentSummaries();
+  }
+
+  boolean hasReported() {
+    return getRosterSequence() > 0;
+  }
+
+  RegionRoster getRoster(int regionIndex) {
+    return regionIndex < rosters.size() ? rosters.get(regionIndex) : RegionRoster.EMPTY;
+  }
+
+  Optional<RegionSetpoints> findAppliedSetpoints(int regionIndex) {
+    return appliedSetpoints.findSetpoints(regionIndex);
+  }
+
   /** Returns whether {@code report} is the next one. It then needs {@link #finishReport}. */
   boolean acceptReport(GatewayReport report) {
     if (report.feedId() != feedId || report.sequence() != reportSequence + 1) {
@@ -188,10 +207,12 @@ final class GatewayFeed {
   void rewindTo(long index) {
     sentIndex = Math.min(sentIndex, index);
     grantedIndex = Math.min(grantedIndex, index);
+    appliedSetpoints.discardUpdatesAfter(index);
   }
 
   void recordAppliedIndex(long index) {
     acknowledgedIndex = Math.max(acknowledgedIndex, index);
+    appliedSetpoints.recordAppliedIndex(index);
   }
 
   /**
@@ -243,6 +264,7 @@ final class GatewayFeed {
     Optional<GatewayUpdate.ReportReceipt> receipt = unsentReceipt;
     unsentReceipt = Optional.empty();
     sentIndex = index;
+    appliedSetpoints.addUpdate(index, setpoints);
     if (!setpoints.isEmpty()) {
       setpointNanos = environment.getMonotonicNanos();
     }

@@ -26,7 +26,7 @@ public record RegionSetpoints(
     byte[] columnIndexByPoint,
     byte[] heldOffsets,
     Supplier<List<ColumnSelector>> columns) {
-  long getEndMillis() {
+  public long getEndMillis() {
     return startMillis + pointOffsetsMillis[pointOffsetsMillis.length - 1];
   }
 }

@@ -16,7 +16,7 @@ public final class DeliveryTiming {
 
   /**
    * Instructions are refused once no gateway has been able to send for this long. A leader that is
-   * the cause hands over sooner.
+   * the cause hands over sooner. One gateway that is silent for this long is lost.
    */
   public static final int STALL_MILLIS = 2000;
 

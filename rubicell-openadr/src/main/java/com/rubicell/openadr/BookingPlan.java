@@ -3,7 +3,6 @@ package com.rubicell.openadr;
 import com.rubicell.client.operator.ScheduledSpan;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,20 +19,17 @@ record BookingPlan(Set<String> cancelledIds, List<Segment> bookings, List<Segmen
    * Compares {@code spans} with the effective schedule.
    *
    * @param segmentsByIdPrefix the effective schedule, by the start of the ids that fulfil it
+   * @param bookable its parts that are neither refused nor overridden, in order
    * @param reliesOnDisplacement whether to leave to the bookings what they will displace, which
    *     spares the batteries an interruption
    */
   static BookingPlan compute(
       Map<String, List<Segment>> segmentsByIdPrefix,
+      List<Segment> bookable,
       List<ScheduledSpan> spans,
       String clientIdPrefix,
       Instant now,
       boolean reliesOnDisplacement) {
-    List<Segment> segments =
-        segmentsByIdPrefix.values().stream()
-            .flatMap(List::stream)
-            .sorted(Comparator.comparing(segment -> segment.range().start()))
-            .toList();
     List<TimeRange> foreignRanges = new ArrayList<>();
     List<TimeRange> occupiedRanges = new ArrayList<>();
     Set<String> cancelledIds = new TreeSet<>();
@@ -60,26 +56,27 @@ record BookingPlan(Set<String> cancelledIds, List<Segment> bookings, List<Segmen
       }
       if (reliesOnDisplacement
           && validUntil.isAfter(remainder.start())
-          && segments.stream()
+          && bookable.stream()
               .anyMatch(
                   segment -> segment.range().start().equals(validUntil) && segment.isDue(now))) {
         occupiedRanges.add(new TimeRange(range.start(), validUntil));
       } else if (!reliesOnDisplacement
           || !range.contains(now)
-          || segments.stream()
+          || bookable.stream()
               .noneMatch(segment -> segment.range().contains(now) && segment.isDue(now))) {
         cancelledIds.add(id);
       }
     }
     return new BookingPlan(
         cancelledIds,
-        segments.stream()
+        bookable.stream()
             .flatMap(
                 segment ->
                     segment.range().subtract(occupiedRanges).stream().map(segment::withRange))
             .filter(segment -> segment.isDue(now))
             .toList(),
-        segments.stream()
+        segmentsByIdPrefix.values().stream()
+            .flatMap(List::stream)
             .filter(
                 segment ->
                     foreignRanges.stream()

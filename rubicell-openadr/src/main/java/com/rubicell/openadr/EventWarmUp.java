@@ -44,7 +44,7 @@ final class EventWarmUp {
     String id = Ids.computeHash(event.id(), now);
     List<Segment> segments = Segment.computeEffectiveSchedule(List.of(event), Event.SETPOINT, now);
     return BookingPlan.compute(
-            Map.of(id, segments), List.of(), id, now, /* reliesOnDisplacement= */ true)
+            Map.of(id, segments), segments, List.of(), id, now, /* reliesOnDisplacement= */ true)
         .bookings()
         .stream()
         .map(

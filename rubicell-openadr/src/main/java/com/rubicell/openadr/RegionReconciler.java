@@ -5,21 +5,19 @@ import com.rubicell.client.operator.InstructionResult;
 import com.rubicell.client.operator.InstructionStatus;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.ScheduledSpan;
-import com.rubicell.model.dispatch.Instruction;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -41,47 +39,76 @@ final class RegionReconciler implements Reconciler {
   private final OperatorClient client;
   private final String regionId;
   private final String clientIdPrefix;
-  private final Map<String, Refusal> refusalsByIdPrefix = new HashMap<>();
+  private final Overrides overrides;
+
+  /** By segment of the effective schedule, so one whose range changes is tried again. */
+  private final Map<Segment, Refusal> refusalsBySegment = new HashMap<>();
+
+  private final Map<String, Instant> overrideStartsByIdPrefix = new HashMap<>();
 
   RegionReconciler(AdapterConfiguration configuration, OperatorClient client, String regionId) {
     this.configuration = configuration;
     this.client = client;
     this.regionId = regionId;
     clientIdPrefix = configuration.getIdPrefix();
+    overrides = new Overrides(clientIdPrefix);
   }
 
   @Override
   public List<Refusal> reconcile(EventSource source, Runnable acceptanceListener)
       throws IOException, InterruptedException {
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      List<ScheduledSpan> spans = client.fetchSchedule(regionId);
+      var view = new ScheduleView(client, regionId);
       List<Event> events = source.fetchEvents();
       Instant now = Instant.now();
-      Map<String, List<Segment>> segments =
-          Segment.computeEffectiveSchedule(events, Event.SETPOINT, now).stream()
-              .collect(Collectors.groupingBy(this::getIdPrefix));
-      refusalsByIdPrefix.keySet().retainAll(segments.keySet());
+      List<Segment> segments = Segment.computeEffectiveSchedule(events, Event.SETPOINT, now);
+      Map<String, List<Segment>> segmentsByIdPrefix =
+          segments.stream().collect(Collectors.groupingBy(this::getIdPrefix));
+      refusalsBySegment.keySet().retainAll(new HashSet<>(segments));
+      overrideStartsByIdPrefix.keySet().retainAll(segmentsByIdPrefix.keySet());
+      List<Segment> bookable = segments.stream().flatMap(this::streamBookablePart).toList();
       BookingPlan plan =
           BookingPlan.compute(
-              segments, spans, clientIdPrefix, now, /* reliesOnDisplacement= */ true);
-      if (listOpenBookings(plan).isEmpty()) {
+              segmentsByIdPrefix,
+              bookable,
+              view.getSpans(),
+              clientIdPrefix,
+              now,
+              /* reliesOnDisplacement= */ true);
+      if (plan.bookings().isEmpty()) {
         plan =
             BookingPlan.compute(
-                segments, spans, clientIdPrefix, now, /* reliesOnDisplacement= */ false);
+                segmentsByIdPrefix,
+                bookable,
+                view.getSpans(),
+                clientIdPrefix,
+                now,
+                /* reliesOnDisplacement= */ false);
       }
-      List<Segment> bookings = listOpenBookings(plan);
-      if (plan.cancelledIds().isEmpty() && bookings.isEmpty()) {
+      if (plan.cancelledIds().isEmpty() && plan.bookings().isEmpty()) {
         return Stream.concat(
-                refusalsByIdPrefix.values().stream(),
-                plan.overridden().stream().map(this::createOverride))
+                refusalsBySegment.values().stream(),
+                Stream.concat(
+                        plan.overridden().stream(),
+                        segments.stream()
+                            .filter(
+                                segment ->
+                                    segment.range().end().isAfter(getOverrideStart(segment))))
+                    .map(this::createOverride))
             .distinct()
             .toList();
       }
-      for (String id : plan.cancelledIds()) {
-        cancelInstruction(id, acceptanceListener);
-      }
-      for (Segment segment : bookings) {
-        bookSegment(segment, acceptanceListener);
+      if (cancelInstructions(plan, view, acceptanceListener)) {
+        for (Segment part : plan.bookings()) {
+          Segment segment =
+              Objects.requireNonNull(segmentsByIdPrefix.get(getIdPrefix(part))).stream()
+                  .filter(candidate -> candidate.range().contains(part.range().start()))
+                  .findFirst()
+                  .orElseThrow();
+          if (!bookPart(part, segment, view, acceptanceListener)) {
+            break;
+          }
+        }
       }
     }
     throw new IOException(
@@ -92,79 +119,136 @@ final class RegionReconciler implements Reconciler {
             + " rounds");
   }
 
-  private List<Segment> listOpenBookings(BookingPlan plan) {
-    return plan.bookings().stream()
-        .filter(segment -> !refusalsByIdPrefix.containsKey(getIdPrefix(segment)))
-        .toList();
+  private Stream<Segment> streamBookablePart(Segment segment) {
+    TimeRange range =
+        segment.range().intersect(new TimeRange(Instant.MIN, getOverrideStart(segment)));
+    return refusalsBySegment.containsKey(segment) || range.isEmpty()
+        ? Stream.empty()
+        : Stream.of(segment.withRange(range));
   }
 
-  private void bookSegment(Segment segment, Runnable acceptanceListener)
+  private Instant getOverrideStart(Segment segment) {
+    return overrideStartsByIdPrefix.getOrDefault(getIdPrefix(segment), Instant.MAX);
+  }
+
+  /**
+   * Cancels what the plan names, and each booking whose override a displacement would hide. Returns
+   * false if one of those has outdated the plan.
+   */
+  private boolean cancelInstructions(
+      BookingPlan plan, ScheduleView view, Runnable acceptanceListener)
       throws IOException, InterruptedException {
-    String idPrefix = getIdPrefix(segment);
-    for (int number = 0; !refusalsByIdPrefix.containsKey(idPrefix); number++) {
+    boolean isPlanCurrent = true;
+    for (ScheduledSpan span : view.getSpans()) {
+      String id = span.instructionId();
+      boolean isCancelled = plan.cancelledIds().contains(id);
+      var range = new TimeRange(span.startAt(), span.endAt());
+      if (!isCancelled
+          && plan.bookings().stream().allMatch(part -> part.range().intersect(range).isEmpty())) {
+        continue;
+      }
+      Optional<Instant> overrideStart =
+          client.fetchStatus(id).flatMap(status -> overrides.findStart(status.body()));
+      boolean hidesOverride = !isCancelled && overrideStart.filter(range.end()::equals).isPresent();
+      if (isCancelled || hidesOverride) {
+        cancelInstruction(id, overrides.createCancellationId(overrideStart), acceptanceListener);
+        isPlanCurrent &= !hidesOverride;
+      }
+    }
+    return isPlanCurrent;
+  }
+
+  /** Books a part of a segment of the effective schedule. Returns false if the view is outdated. */
+  private boolean bookPart(
+      Segment part, Segment segment, ScheduleView view, Runnable acceptanceListener)
+      throws IOException, InterruptedException {
+    String idPrefix = getIdPrefix(part);
+    for (int number = 0;
+        !refusalsBySegment.containsKey(segment)
+            && !part.range().end().isAfter(getOverrideStart(part));
+        number++) {
       String id = idPrefix + number;
       Optional<InstructionStatus> status = number == 0 ? Optional.empty() : client.fetchStatus(id);
+      boolean isNewOutcome = false;
       if (status.isEmpty()) {
-        InstructionResult result = submitBooking(id, segment);
+        Instant issuedAt = view.fetchIssueTime(clientIdPrefix).orElse(null);
+        if (issuedAt == null) {
+          return false;
+        }
+        InstructionResult result =
+            awaitResult(
+                client.submit(part.createInstruction(id, issuedAt, regionId, getPrice(part))));
         if (result.status() == InstructionResult.Status.ACCEPTED) {
           acceptanceListener.run();
           LOG.info(
               "event {}: booked {} W in {} from {} to {} as {}",
-              segment.eventId(),
-              segment.watts(),
+              part.eventId(),
+              part.watts(),
               regionId,
-              segment.range().start(),
-              segment.range().end(),
+              part.range().start(),
+              part.range().end(),
               id);
-          return;
+          return true;
         }
         if (result.getReason().equals("out_of_order")) {
           // Another caller has a newer view, so the next round reads the schedule again.
-          return;
+          return false;
         }
         if (TRANSIENT_REASONS.contains(result.getReason())
             || !result.body().path("final").asBoolean()) {
           throw new IOException("instruction " + id + " was not accepted: " + result.body());
         }
+        isNewOutcome = !result.getReason().equals("id_conflict");
         status = client.fetchStatus(id);
       }
       InstructionStatus earlier =
           status.orElseThrow(() -> new IOException("instruction " + id + " has no outcome"));
-      findRefusal(segment, earlier.body())
-          .ifPresent(refusal -> refusalsByIdPrefix.put(idPrefix, refusal));
-      TimeRange remainder = segment.range().dropBefore(Instant.now().plusSeconds(1));
-      if (earlier.listSpans().stream()
-          .anyMatch(
-              span ->
-                  !remainder.intersect(new TimeRange(span.startAt(), span.endAt())).isEmpty())) {
+      recordRefusal(segment, id, earlier.body(), isNewOutcome);
+      overrides
+          .findStart(earlier.body())
+          .filter(getOverrideStart(part)::isAfter)
+          .ifPresent(start -> overrideStartsByIdPrefix.put(idPrefix, start));
+      TimeRange remainder = part.range().dropBefore(Instant.now().plusSeconds(1));
+      if (!view.containsId(id)
+          && earlier.listSpans().stream()
+              .anyMatch(
+                  span ->
+                      !remainder
+                          .intersect(new TimeRange(span.startAt(), span.endAt()))
+                          .isEmpty())) {
         // Another instance has booked it since the schedule was read.
-        return;
+        return true;
       }
     }
+    return true;
   }
 
-  private Optional<Refusal> findRefusal(Segment segment, JsonNode status) {
+  /**
+   * A refusal's status has no span. So a new one is cancelled, which changes nothing, under an id
+   * that tells any instance which segment was refused.
+   */
+  private void recordRefusal(Segment segment, String id, JsonNode status, boolean isNewOutcome)
+      throws IOException, InterruptedException {
     String reason = status.path("reason").asText();
-    if (status.path("outcome").asText().equals("refused") && !TRANSIENT_REASONS.contains(reason)) {
-      return Optional.of(
+    if (!status.path("outcome").asText().equals("refused") || TRANSIENT_REASONS.contains(reason)) {
+      return;
+    }
+    String recordId =
+        clientIdPrefix
+            + "refused-"
+            + Ids.computeHash(id, segment.range().start(), segment.range().end());
+    if (isNewOutcome) {
+      cancelInstruction(id, recordId, () -> {});
+    }
+    if (isNewOutcome || client.fetchStatus(recordId).isPresent()) {
+      refusalsBySegment.put(
+          segment,
           new Refusal(
               segment.eventId(),
               Optional.of(segment.source()),
               reason,
               status.path("detail").asText()));
     }
-    return isOverridden(status, clientIdPrefix)
-        ? Optional.of(createOverride(segment))
-        : Optional.empty();
-  }
-
-  /** A restore is no caller: it ceases every booking, and asks that each be made again. */
-  static boolean isOverridden(JsonNode status, String clientIdPrefix) {
-    return Stream.concat(
-            status.findValues("ended_by").stream(), status.findValues("cut_by").stream())
-        .map(cause -> cause.path("instruction_id").asText())
-        .anyMatch(
-            id -> !id.startsWith(clientIdPrefix) && !id.startsWith(Instruction.RESTORE_ID_PREFIX));
   }
 
   private Refusal createOverride(Segment segment) {
@@ -175,18 +259,13 @@ final class RegionReconciler implements Reconciler {
         "another caller's instruction or cease takes precedence in region " + regionId);
   }
 
-  private InstructionResult submitBooking(String id, Segment segment) throws InterruptedException {
-    return submitInOrder(
-        issuedAt ->
-            client.submit(segment.createInstruction(id, issuedAt, regionId, getPrice(segment))));
-  }
-
   /** Two instances may both cancel an instruction. The second cancellation displaces nothing. */
-  private void cancelInstruction(String id, Runnable acceptanceListener)
+  private void cancelInstruction(String id, String cancellationId, Runnable acceptanceListener)
       throws IOException, InterruptedException {
-    String cancellationId = clientIdPrefix + "cancel-" + Ids.computeHash(UUID.randomUUID());
     InstructionResult result =
-        submitInOrder(issuedAt -> client.cancelInstruction(id, cancellationId, issuedAt));
+        awaitResult(
+            client.cancelInstruction(
+                id, cancellationId, Instant.now().truncatedTo(ChronoUnit.MILLIS)));
     if (result.status() == InstructionResult.Status.ACCEPTED) {
       acceptanceListener.run();
       LOG.info("cancelled {} in {}", id, regionId);
@@ -195,13 +274,8 @@ final class RegionReconciler implements Reconciler {
     }
   }
 
-  private InstructionResult submitInOrder(
-      Function<Instant, CompletableFuture<InstructionResult>> submitter)
+  private static InstructionResult awaitResult(CompletableFuture<InstructionResult> result)
       throws InterruptedException {
-    CompletableFuture<InstructionResult> result;
-    synchronized (client) {
-      result = submitter.apply(Instant.now().truncatedTo(ChronoUnit.MILLIS));
-    }
     try {
       return result.get();
     } catch (ExecutionException e) {

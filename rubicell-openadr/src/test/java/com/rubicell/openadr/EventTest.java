@@ -233,8 +233,9 @@ class EventTest {
   @ParameterizedTest
   @CsvSource({"oadr-1-0, false", "rubicell-restore-epoch-2, false", "stop, true"})
   void takesOnlyAnotherCallersEntryForAnOverride(String id, boolean isOverridden) throws Exception {
-    JsonNode status = parseJson("{'ended_by': {'instruction_id': '" + id + "'}}");
-    assertEquals(isOverridden, RegionReconciler.isOverridden(status, "oadr-"));
+    JsonNode status =
+        parseJson("{'start_at': '" + NOW + "', 'ended_by': {'instruction_id': '" + id + "'}}");
+    assertEquals(isOverridden, new Overrides("oadr-").findStart(status).isPresent());
   }
 
   @Test

@@ -51,6 +51,7 @@ public final class TestVtn implements AutoCloseable {
   private int tokenNumber;
   private int objectCount;
   private int throttledCount;
+  private final Map<String, Runnable> listingListenerByTarget = new LinkedHashMap<>();
   private Runnable pageListener = () -> {};
 
   // These imitate real servers' behaviour.
@@ -128,6 +129,11 @@ public final class TestVtn implements AutoCloseable {
     throttledCount = requestCount;
   }
 
+  /** Runs {@code action} once, when the next request for the target's events has arrived. */
+  public synchronized void runBeforeNextListing(String target, Runnable action) {
+    listingListenerByTarget.put(target, action);
+  }
+
   synchronized void runAfterNextPage(Runnable action) {
     pageListener = action;
   }
@@ -186,6 +192,12 @@ public final class TestVtn implements AutoCloseable {
 
   private Answer computeAnswer(HttpExchange exchange, String body) throws IOException {
     String path = exchange.getRequestURI().getPath();
+    if (path.equals("/events")) {
+      Optional.ofNullable(
+              listingListenerByTarget.remove(
+                  parseForm(exchange.getRequestURI().getRawQuery()).get("targets")))
+          .ifPresent(Runnable::run);
+    }
     if (throttledCount > 0) {
       throttledCount--;
       return new Answer(429, "too many requests");

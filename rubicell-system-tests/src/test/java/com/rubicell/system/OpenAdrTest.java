@@ -1,6 +1,7 @@
 package com.rubicell.system;
 
 import static com.rubicell.system.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +19,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import com.rubicell.security.Credentials;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -42,10 +44,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two {@code rubicell openadr} processes follow one server, as docs/openadr.md describes. */
 class OpenAdrTest {
-  private static final List<String> REGION_IDS = List.of("north", "south", "east", "west");
+  private static final List<String> REGION_IDS =
+      List.of("north", "south", "east", "west", "inner", "resumed", "stopped");
   private static final List<Process> ADAPTERS = new ArrayList<>();
 
   @TempDir static Path directory;
@@ -177,6 +182,80 @@ class OpenAdrTest {
     assertEquals(List.of(), operator.fetchSchedule("south"));
     assertEquals("a b", fetchText("https", webhookPort, "/hook?echo=a+b"));
     assertTrue(fetchText("https", webhookPort, "/hook").contains("bearer token"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void keepsAnInstructionThatWasAcceptedDuringAListing(int delayMillis) throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    String id = "direct-" + delayMillis;
+    server.runBeforeNextListing(
+        "north",
+        () ->
+            assertDoesNotThrow(
+                () -> {
+                  Thread.sleep(delayMillis + 2);
+                  TestCluster.submitUntilFinal(
+                      operator,
+                      OperatorInstruction.createConstant(
+                          id, Instant.now(), List.of("north"), BigDecimal.ONE, -1000, 600));
+                  putSetpoint(id, "north", 1, start, 300, "-2");
+                }));
+    try {
+      assertEquals("overridden", waitForReport(id).findValue("values").get(0).asText());
+      assertEquals(id, operator.fetchSchedule("north").getFirst().instructionId());
+    } finally {
+      server.deleteEvent(id);
+      TestCluster.submitUntilFinal(
+          operator, OperatorInstruction.createCease("end-" + id, Instant.now(), List.of("north")));
+      waitForSchedule("north", start);
+    }
+  }
+
+  @Test
+  void reportsARefusedEventInsideABookedOne() throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(3600);
+    putSetpoint("outer", "inner", 5, start, 600, "-2");
+    waitForSchedule("inner", start, "0-600 2000");
+    putSetpoint("inside", "inner", 0, start.plusSeconds(300), 60, "-50");
+
+    assertEquals(
+        "insufficient_capacity", waitForReport("inside").findValue("values").get(0).asText());
+    waitForSchedule("inner", start, "0-300 2000", "360-600 2000");
+  }
+
+  @Test
+  void booksARefusedRemainderAgainOnceItsRangeHasChanged() throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(3600);
+    putSetpoint("long", "resumed", 5, start, 9000, "-2.4");
+    waitForSchedule("resumed", start, "0-9000 2400");
+    putSetpoint("urgent", "resumed", 0, start, 4500, "-4.9");
+    assertEquals(
+        "insufficient_capacity", waitForReport("long").findValue("values").get(0).asText());
+    server.deleteEvent("urgent");
+
+    waitForSchedule("resumed", start, "0-9000 2400");
+  }
+
+  /** Another event masks the whole interval for a while, so that the instances forget the cease. */
+  @Test
+  void keepsACeaseThatItsOwnBookingWouldHide() throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(3600);
+    putSetpoint("base", "stopped", 5, start, 600, "-2");
+    waitForSchedule("stopped", start, "0-600 2000");
+    TestCluster.submitUntilFinal(
+        operator,
+        OperatorInstruction.createCease("later-stop", Instant.now(), List.of("stopped"))
+            .withStartAt(start.plusSeconds(45)));
+    putSetpoint("peak", "stopped", 0, start.plusSeconds(20), 5, "-3");
+    String[] expectedSpans = {"0-20 2000", "20-25 3000", "25-45 2000", "45-46 0"};
+    waitForSchedule("stopped", start, expectedSpans);
+    putSetpoint("mask", "stopped", 1, start, 600, "0");
+    waitForSchedule("stopped", start, "0-20 0", "20-25 3000", "25-600 0");
+    server.deleteEvent("mask");
+
+    waitForSchedule("stopped", start, expectedSpans);
+    assertEquals("overridden", waitForReport("base").findValue("values").get(0).asText());
   }
 
   @Test

@@ -54,6 +54,22 @@ In simulated time, 1,000 field batteries with homes held 32 random levels under 
 
 - **Small changes need a short interval too.** With only changes of an eighth sent before the 30 s cycle, a rolling restart moved a region of 40 homes by 2.8%.
 
+## First connection
+
+A held battery cannot be measured, so a battery's first value must be committed before any split can hold it.
+
+| Option | Result |
+|---|---|
+| Refuse instructions until the region has a baseline | It does nothing for a battery that first connects during one |
+| Count every unknown own use as 0 W | Built first. After an upgrade under an instruction, all values are unknown, and the homes would be paid for |
+| Offer no battery without a reading | Firmware that uploads only backlogs would never be dispatched |
+| Wait for a precise value | A reading of 0 J may be from a meter of 10 Wh, so every battery without a home would wait 7 s, and those 7 s say little about such a meter |
+| Journal 0 W for a first reading of 0 J | Its later value would be a change and no arrival, and a long measurement would lack it for up to 5 minutes |
+| **Offline until a value or `NO_OUTPUT` is reported, and journaled before availability** | Chosen |
+
+First values bypass the limit of 20,000 a second, or the last of 2,000,000 batteries would wait 100 s after an upgrade. They are appended in parts of 16 KB, like the availability that follows them.
+A gateway repeats all values to a new leader, because it does not learn which were committed. By the table above, that adds 13 to 21 ms on the worker for each 200,000 batteries.
+
 ## Offline homes
 
 The first version counted an offline home for as long as it was enrolled, and reported it as delivered. A model acting as a tester switched off 5 of 20 batteries, and a level of 20 kW gave

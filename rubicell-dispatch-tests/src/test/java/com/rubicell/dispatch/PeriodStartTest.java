@@ -82,7 +82,7 @@ class PeriodStartTest {
             Optional.of(fixture.originMillis / 1000 + 10),
             false,
             DispatchFixture.createRows("east", 1)));
-    cluster.connectBattery("east-0", 8_000);
+    cluster.connectInverter("east-0", new TestInverter());
     fixture.runUntil(9);
     fixture.requireRefused(
         RefusalReason.INSUFFICIENT_CAPACITY, cluster.createRequest("early", 1_000, "east"));

@@ -21,6 +21,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A gateway with real dispatch and metering replicas, in simulated time. Battery b1 connects
@@ -76,6 +78,7 @@ final class GatewayFixture {
     simulation.runUntil(() -> gateway.getDelivery().isReady() && client.hasQuorum(), TIMEOUT);
     importRows(
         createRow("b1", ""), createRow("b2", "h1"), createRow("b3", "h1"), createRow("b4", "h2"));
+    journalOwnUse(0, 0, 4);
     simulation.runFor(Duration.ofSeconds(1));
   }
 
@@ -114,6 +117,18 @@ final class GatewayFixture {
             Optional.of(settings.settlementStartSecond()),
             true,
             List.of(rows)));
+  }
+
+  /** Lets the batteries become available with their first status, as after an earlier session. */
+  void journalOwnUse(int regionIndex, int startOffset, int endOffset) {
+    int[] offsets = IntStream.range(startOffset, endOffset).toArray();
+    var values =
+        OwnUseEntry.Region.encodeRows(
+            regionIndex, offsets, new int[offsets.length], offsets.length);
+    var entry = new OwnUseEntry(List.of(values));
+    replicas
+        .get(waitForDispatchLeader())
+        .append(entry.getType(), entry.getHeaderPeriod(), entry.encode());
   }
 
   void appendEntry(DispatchEntry entry) {

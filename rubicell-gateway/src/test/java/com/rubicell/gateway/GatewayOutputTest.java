@@ -29,6 +29,8 @@ class GatewayOutputTest {
                         "region-" + index % 2,
                         new BatteryRating(5000, 5000, 13_500, "site-" + index / 2)))
             .toArray(FleetImportPart.Row[]::new));
+    fixture.journalOwnUse(1, 0, hubCount);
+    fixture.journalOwnUse(2, 0, hubCount);
     fixture.simulation.runFor(Duration.ofSeconds(1));
     List<JsonClient> hubs = IntStream.range(0, hubCount).mapToObj(this::connectSite).toList();
     fixture.simulation.runFor(Duration.ofSeconds(1));

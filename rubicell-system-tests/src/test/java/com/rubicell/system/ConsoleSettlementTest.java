@@ -16,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.NumberFormat;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -64,17 +63,6 @@ final class ConsoleSettlementTest {
         second,north,5000,5000,13500,9000,0
         third,south,5000,5000,13500,9000,0
         """);
-    // An instruction that precedes the first measurement of the homes has no baseline, and no pay.
-    long startPeriod = Instant.now().getEpochSecond() / SettlingCluster.PERIOD_SECONDS;
-    TestCluster.waitUntil(
-        "three periods have readings",
-        () ->
-            fixture.statements.listStatements(startPeriod, Long.MAX_VALUE).stream()
-                    .filter(summary -> summary.readingsCounted() > 0)
-                    .map(StatementSummary::period)
-                    .distinct()
-                    .count()
-                >= 3);
     firstDelivery = fixture.dispatchAndWaitForDelivery();
   }
 

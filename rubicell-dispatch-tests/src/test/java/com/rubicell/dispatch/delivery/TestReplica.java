@@ -241,7 +241,7 @@ public final class TestReplica implements StateMachine, DeliveryHost {
             false,
             "",
             List.of(),
-            OwnUseTable.UNKNOWN));
+            OwnUseTable.NO_OUTPUT));
   }
 
   @Override

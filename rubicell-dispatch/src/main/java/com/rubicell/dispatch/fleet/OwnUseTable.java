@@ -13,7 +13,13 @@ public final class OwnUseTable {
   /** The value of a battery that was never measured, and of a vacated offset. */
   public static final int UNKNOWN = Integer.MIN_VALUE;
 
-  /** It may end after the last known value. */
+  /**
+   * The value of a battery that has shown no output before it was offered: its first readings were
+   * 0 J, as a coarse meter's may be, or it sent none. It counts as 0 W, and is not a known value.
+   */
+  public static final int NO_OUTPUT = UNKNOWN + 1;
+
+  /** It may end after the last value other than {@link #UNKNOWN}. */
   private final IntArrayList values;
 
   private final BitSet knownOffsets;
@@ -47,7 +53,16 @@ public final class OwnUseTable {
   }
 
   public boolean isKnown(int offset) {
-    return getValue(offset) != UNKNOWN;
+    return isPower(getValue(offset));
+  }
+
+  public static boolean isPower(int value) {
+    return value > NO_OUTPUT;
+  }
+
+  /** Returns whether no battery has a power or {@link #NO_OUTPUT}. */
+  public boolean isEmpty() {
+    return knownCount == 0 && !values.contains(NO_OUTPUT);
   }
 
   /** Returns 0 if the value is unknown. */
@@ -55,7 +70,7 @@ public final class OwnUseTable {
     return isKnown(offset) ? getValue(offset) : 0;
   }
 
-  /** Returns the power, or {@link #UNKNOWN}. */
+  /** Returns the power, {@link #UNKNOWN} or {@link #NO_OUTPUT}. */
   public int getValue(int offset) {
     return offset < values.size() ? values.getInt(offset) : UNKNOWN;
   }
@@ -123,7 +138,7 @@ public final class OwnUseTable {
     return version;
   }
 
-  /** {@code value} is a power, or {@link #UNKNOWN}. */
+  /** {@code value} is a power, {@link #UNKNOWN} or {@link #NO_OUTPUT}. */
   public void setValue(int offset, int value) {
     if (value == getValue(offset)) {
       return;
@@ -131,11 +146,11 @@ public final class OwnUseTable {
     while (values.size() <= offset) {
       values.add(UNKNOWN);
     }
-    int countChange = (value == UNKNOWN ? 0 : 1) - (isKnown(offset) ? 1 : 0);
-    long changeWatts = (value == UNKNOWN ? 0L : value) - getWatts(offset);
+    int countChange = (isPower(value) ? 1 : 0) - (isKnown(offset) ? 1 : 0);
+    long changeWatts = (isPower(value) ? value : 0L) - getWatts(offset);
     exportWatts += (long) Math.max(0, value) - Math.max(0, getValue(offset));
     values.set(offset, value);
-    knownOffsets.set(offset, value != UNKNOWN);
+    knownOffsets.set(offset, isPower(value));
     knownCount += countChange;
     totalWatts += changeWatts;
     transferredWatts += countChange == 0 ? 0 : changeWatts;
@@ -143,7 +158,8 @@ public final class OwnUseTable {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(Arrays.copyOf(values.elements(), knownOffsets.length()), transferredWatts);
+    int length = Math.max(knownOffsets.length(), values.lastIndexOf(NO_OUTPUT) + 1);
+    return new Snapshot(Arrays.copyOf(values.elements(), length), transferredWatts);
   }
 
   /** The table must be empty. */

@@ -171,12 +171,13 @@ public final class Region {
     return ownUse;
   }
 
-  /** Skips a battery that has left since the leader created the entry. */
+  /** Skips a battery that has left, or got a known value, since its gateway's report. */
   void applyOwnUse(OwnUseEntry.Region changes) {
     int[] offsets = IntColumn.decode(changes.offsets());
     int[] watts = IntColumn.decode(changes.watts());
     for (int row = 0; row < offsets.length; row++) {
-      if (!vacatedOffsets.get(offsets[row])) {
+      if (!vacatedOffsets.get(offsets[row])
+          && !(watts[row] == OwnUseTable.NO_OUTPUT && ownUse.isKnown(offsets[row]))) {
         ownUse.setValue(offsets[row], watts[row]);
       }
     }

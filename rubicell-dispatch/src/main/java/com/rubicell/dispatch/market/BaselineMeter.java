@@ -5,11 +5,11 @@ import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.settlement.Rounding;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -215,7 +215,7 @@ final class BaselineMeter {
   }
 
   /**
-   * Returns the relative sum of the stored own use, once every connected battery has a value. It
+   * Returns the relative sum of the stored own use, once every available battery has a value. It
    * names the seconds of the last journaled baseline, or else the present one.
    */
   private Optional<Measurement> estimateOutput(int regionIndex, long timeMillis) {
@@ -236,10 +236,11 @@ final class BaselineMeter {
   }
 
   private static boolean hasKnownOwnUse(Region region) {
-    BitSet vacatedOffsets = region.getVacatedOffsets();
-    return (region.getOwnUse().countKnown() > 0 || countBatteries(region) == 0)
-        && region.getReachableOffsets().stream()
-            .allMatch(offset -> region.getOwnUse().isKnown(offset) || vacatedOffsets.get(offset));
+    OwnUseTable ownUse = region.getOwnUse();
+    return (!ownUse.isEmpty() || countBatteries(region) == 0)
+        && region.copyConnectedOffsets().stream()
+            .filter(offset -> RegionAvailability.isAvailable(region.getStates()[offset]))
+            .allMatch(offset -> ownUse.getValue(offset) != OwnUseTable.UNKNOWN);
   }
 
   private IdleSpan getSpan(int regionIndex) {

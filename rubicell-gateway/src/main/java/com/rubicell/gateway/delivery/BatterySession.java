@@ -8,6 +8,7 @@ import static com.rubicell.gateway.delivery.SessionTiming.STATUS_INTERVAL_MILLIS
 
 import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
 import com.rubicell.dispatch.delivery.message.BatteryLease;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.battery.StatusExtension;
 import com.rubicell.model.dispatch.PowerLimits;
 import com.rubicell.model.dispatch.RegionAvailability;
@@ -72,6 +73,9 @@ public final class BatterySession {
   private int onTimeSecond;
 
   private int queueDelaySeconds;
+
+  /** The last status before the first call of {@link #mayShowOwnUse}. */
+  private long measurableMillis = NO_TIME;
 
   private byte declaredLimits;
   private long expectedStatusMillis;
@@ -221,7 +225,10 @@ public final class BatterySession {
     if (readingMillis == NO_TIME && instructionIndex != 0 && ResponseMonitor.isStandby(joules)) {
       monitor.recordEarlierFailure();
     }
-    if (readingMillis == NO_TIME && (instructionIndex != 0 || region.findCurrentBatch() != null)) {
+    // A battery without an own use was not offered, so no other gateway has held it.
+    if (readingMillis == NO_TIME
+        && (instructionIndex != 0
+            || (region.findCurrentBatch() != null && enrolment.ownUse() != OwnUseTable.UNKNOWN))) {
       monitor.recordArrival(enrolment.ownUse());
     }
     readingMillis = statusMillis;
@@ -249,6 +256,17 @@ public final class BatterySession {
     return readingMillis == NO_TIME
         && state.sent.getSetpointIndex() == 0
         && nowMillis - firstStatusMillis < ANSWER_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Returns false if the readings show no output, or if statuses have come without readings since
+   * the first call, which must follow anything else that makes the battery unavailable.
+   */
+  boolean mayShowOwnUse(long inputMillis) {
+    measurableMillis = measurableMillis == NO_TIME ? statusMillis : measurableMillis;
+    return hasRecentReading(inputMillis)
+        ? monitor.showsOwnUse()
+        : statusMillis - measurableMillis < ANSWER_TIMEOUT_MILLIS;
   }
 
   boolean hasRecentReading(long inputMillis) {

@@ -3,6 +3,7 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.delivery.message.GatewayUpdate;
 import com.rubicell.dispatch.delivery.message.ReportSender;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
 import java.util.ArrayDeque;
@@ -62,12 +63,24 @@ final class GatewayReporter {
   }
 
   /**
-   * Repeats every roster and every result that is not yet committed to a leader that has none of
-   * them.
+   * Repeats every roster, every own use and every result that is not yet committed to a leader that
+   * has none of them.
    */
   void startFeed(NodeId source, long newFeedId) {
     reportSender.startFeed(source, newFeedId);
+    regions.forEach(this::repeatOwnUse);
     reportRosterChanges();
+  }
+
+  /** The previous leader may not have committed a value without which a battery is not offered. */
+  private void repeatOwnUse(GatewayRegion region) {
+    SessionTable table = region.table;
+    region.getRosterRows().stream()
+        .filter(row -> table.reportedOwnUse[row] != OwnUseTable.UNKNOWN)
+        .forEach(
+            row ->
+                reportSender.addOwnUse(
+                    region.regionIndex, table.offsets[row], table.reportedOwnUse[row]));
   }
 
   /** Reports before the next tick, because the leader selects setpoints by the rosters. */

@@ -1,5 +1,6 @@
 package com.rubicell.gateway.delivery;
 
+import static com.rubicell.gateway.delivery.SessionTable.AWAITS_OWN_USE;
 import static com.rubicell.gateway.delivery.SessionTable.EXAMINED;
 import static com.rubicell.gateway.delivery.SessionTable.LIMITED;
 import static com.rubicell.gateway.delivery.SessionTable.MONITORED;
@@ -28,7 +29,7 @@ final class RegionTotals {
 
   private static final int MAX_READING_AGE_SECONDS = 4;
 
-  /** Each own use is repeated this often, for small changes and those that a leader has lost. */
+  /** Each own use is repeated this often, for small changes. */
   private static final int OWN_USE_INTERVAL_SECONDS = 30;
 
   /** A change of own use by this fraction, and by the least setpoint, is reported at once. */
@@ -116,7 +117,12 @@ final class RegionTotals {
             || (hasReading
                 && (int) (journalTimeMillis / 1000) - session.readingSecond
                     > MAX_READING_AGE_SECONDS);
-    if (isMonitored && !isOverdue) {
+    if (table.hasFlag(session.row, AWAITS_OWN_USE)) {
+      if (session.monitor.hasHomePower) {
+        table.reportedOwnUse[session.row] = session.monitor.homeWatts;
+      }
+      ownUseRows.add(session.row);
+    } else if (isMonitored && !isOverdue) {
       addOwnUseIfDue(session, journalTimeMillis);
     }
     if (isOverdue || inputMillis - session.onlineMillis < OVERLAP_MILLIS) {
@@ -208,9 +214,10 @@ final class RegionTotals {
   void publishTo(ReportSender reportSender, GatewayRegion region, GatewayClock clock) {
     for (int index = 0; index < ownUseRows.size(); index++) {
       int row = ownUseRows.getInt(index);
-      // A new session may have replaced the one that was examined.
+      // A new session may have replaced the one that was examined, or have no value yet.
       if (table.reportedOwnUse[row] != OwnUseTable.UNKNOWN) {
         reportSender.addOwnUse(region.regionIndex, table.offsets[row], table.reportedOwnUse[row]);
+        table.clearFlags(row, AWAITS_OWN_USE);
       }
     }
     reportSender.setScan(

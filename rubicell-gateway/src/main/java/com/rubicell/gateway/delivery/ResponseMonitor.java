@@ -82,6 +82,11 @@ final class ResponseMonitor extends FailureDetector {
   /** Whether {@link #homeWatts} is known, or all readings at rest have been 0 J. */
   private boolean hasHomeEvidence;
 
+  /** The readings at rest before {@link #hasHomePower}, and their sum. */
+  private byte firstHomeReadingCount;
+
+  private int firstHomeJoules;
+
   private long lastSecond;
   private long readingMillis;
 
@@ -161,7 +166,7 @@ final class ResponseMonitor extends FailureDetector {
    * ownUse} is its value in the {@link OwnUseTable}.
    */
   void recordArrival(int ownUse) {
-    arrivalHomeWatts = ownUse;
+    arrivalHomeWatts = OwnUseTable.isPower(ownUse) ? ownUse : OwnUseTable.UNKNOWN;
     hasArrivalRange = true;
   }
 
@@ -252,6 +257,11 @@ final class ResponseMonitor extends FailureDetector {
   /** Returns whether the output has not moved since the battery ignored an earlier setpoint. */
   boolean hasUnmovedOutput() {
     return unmovedWatts != NO_WATTS;
+  }
+
+  /** Returns whether the readings show an own use, or will within a few seconds. */
+  boolean showsOwnUse() {
+    return hasHomePower || (hasOutput && !isHeld && isSettled() && motion == Motion.FOLLOWING);
   }
 
   /** Returns whether the battery has finished its response to its command. */
@@ -596,6 +606,11 @@ final class ResponseMonitor extends FailureDetector {
       homeWatts = correctWatts(homeWatts);
     } else if (isPrecise) {
       homeWatts = lastJoules;
+    } else {
+      // A home that keeps changing by more than a step, or readings with gaps, give no long run.
+      firstHomeJoules += lastJoules;
+      hasHomePower = ++firstHomeReadingCount >= STEP_METER_RUN_LENGTH;
+      homeWatts = hasHomePower ? firstHomeJoules / firstHomeReadingCount : homeWatts;
     }
     hasHomePower |= isPrecise;
     hasHomeEvidence = hasHomePower || !hasOutput;

@@ -2,6 +2,8 @@ package com.rubicell.gateway.delivery;
 
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
+import com.rubicell.dispatch.delivery.message.ReportSender;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Objects;
 
@@ -94,6 +96,26 @@ final class SessionExaminer {
     session.region.table.states[session.row] = computeState(session, inputMillis);
   }
 
+  /**
+   * Returns whether the battery's first own use has yet to be passed to the {@link ReportSender}.
+   * One that follows a setpoint from before own use was journaled cannot be measured.
+   */
+  private static boolean isAwaitingOwnUse(BatterySession session, long inputMillis) {
+    SessionTable table = session.region.table;
+    if (!table.hasFlag(session.row, SessionTable.AWAITS_OWN_USE)) {
+      return false;
+    }
+    if (session.readingInstructionIndex != 0) {
+      table.clearFlags(session.row, SessionTable.AWAITS_OWN_USE);
+      return false;
+    }
+    if (table.reportedOwnUse[session.row] == OwnUseTable.UNKNOWN
+        && !session.mayShowOwnUse(inputMillis)) {
+      table.reportedOwnUse[session.row] = OwnUseTable.NO_OUTPUT;
+    }
+    return true;
+  }
+
   /** Late grants cost only the links that no longer fit in what remains of their window. */
   private byte computeState(BatterySession session, long inputMillis) {
     // Its readings would be refused as before_enrolment.
@@ -105,6 +127,9 @@ final class SessionExaminer {
     int roundTripMillis = session.link.getLeastWindowMillis(windowMillis);
     if (RegionAvailability.isAvailable(state) && roundTripMillis > clock.getLastingWindowMillis()) {
       return RegionAvailability.SLOW_LINK;
+    }
+    if (RegionAvailability.isAvailable(state) && isAwaitingOwnUse(session, inputMillis)) {
+      return RegionAvailability.OFFLINE;
     }
     return roundTripMillis > clock.getRecentWindowMillis()
             || session.region.isStatusOverdue(session.row, inputMillis)

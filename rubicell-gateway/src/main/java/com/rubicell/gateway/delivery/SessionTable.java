@@ -58,6 +58,9 @@ final class SessionTable {
   /** The gateway lacks the time to read the battery's input, and so also to examine its session. */
   static final int SUSPENDED = 1024;
 
+  /** The battery is reported as offline, so that it gets no setpoint before it has an own use. */
+  static final int AWAITS_OWN_USE = 2048;
+
   int sessionCount;
 
   /** Exceeds every offset that a row has had. */
@@ -271,7 +274,8 @@ final class SessionTable {
     states[row] = RegionAvailability.OFFLINE;
     steadyWatts[row] = NO_STEADY_WATTS;
     reportedOwnUse[row] = OwnUseTable.UNKNOWN;
-    setFlags(row, ATTACHED);
+    boolean lacksOwnUse = session.getEnrolment().ownUse() == OwnUseTable.UNKNOWN;
+    setFlags(row, lacksOwnUse ? ATTACHED | AWAITS_OWN_USE : ATTACHED);
     sessionCount++;
     evidence[row] = null;
     nextDeadlineMillis = 0;
@@ -286,7 +290,7 @@ final class SessionTable {
     statusDeadlinesMillis[row] = (int) nowMillis;
     groups[row] = null;
     sessionCount--;
-    clearFlags(row, ATTACHED | IDLE | MONITORED | SUSPENDED);
+    clearFlags(row, ATTACHED | IDLE | MONITORED | SUSPENDED | AWAITS_OWN_USE);
   }
 
   /** Tells the row's write group, if it has one, that the row is queued. */

@@ -3,11 +3,9 @@ package com.rubicell.dispatch.delivery.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.OwnUseEntry;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +33,15 @@ final class OwnUseCollectorTest {
   }
 
   @Test
+  void takesAllValuesAtOnceInBoundedEntries() {
+    reportAll(100);
+
+    assertEquals(
+        List.of(5_000, 5_000, 4_000),
+        collector.createAllEntries(tables::get).stream().map(this::applyEntry).toList());
+  }
+
+  @Test
   void omitsUnchangedValues() {
     tables.forEach(table -> IntStream.range(0, REGION_SIZE).forEach(i -> table.setValue(i, 0)));
 
@@ -44,11 +51,10 @@ final class OwnUseCollectorTest {
   }
 
   private void reportAll(int watts) {
-    int[] values = new int[REGION_SIZE];
-    Arrays.fill(values, watts);
     for (int regionIndex = 0; regionIndex < tables.size(); regionIndex++) {
-      collector.addValues(
-          new GatewayReport.OwnUse(regionIndex, IntStream.range(0, REGION_SIZE).toArray(), values));
+      for (int offset = 0; offset < REGION_SIZE; offset++) {
+        collector.addValue(regionIndex, offset, watts);
+      }
     }
   }
 

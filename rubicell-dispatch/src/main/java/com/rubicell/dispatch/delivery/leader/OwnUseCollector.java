@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import com.rubicell.dispatch.delivery.message.GatewayReport;
 import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,17 +29,14 @@ final class OwnUseCollector {
   private int nextRegionIndex;
   private int nextOffset;
 
-  void addValues(GatewayReport.OwnUse values) {
-    while (pendingByRegion.size() <= values.regionIndex()) {
+  void addValue(int regionIndex, int offset, int watts) {
+    while (pendingByRegion.size() <= regionIndex) {
       pendingByRegion.add(new PendingValues());
     }
-    PendingValues pending = pendingByRegion.get(values.regionIndex());
-    for (int row = 0; row < values.offsets().length; row++) {
-      int offset = values.offsets()[row];
-      pending.wattsByOffset = IntArrays.grow(pending.wattsByOffset, offset + 1);
-      pending.wattsByOffset[offset] = values.watts()[row];
-      pending.offsets.set(offset);
-    }
+    PendingValues pending = pendingByRegion.get(regionIndex);
+    pending.wattsByOffset = IntArrays.grow(pending.wattsByOffset, offset + 1);
+    pending.wattsByOffset[offset] = watts;
+    pending.offsets.set(offset);
   }
 
   /** {@code tableSource} takes a region index, and must reflect the previous entry. */
@@ -48,16 +44,27 @@ final class OwnUseCollector {
     if (timeMillis < nextEntryMillis) {
       return Optional.empty();
     }
+    Optional<OwnUseEntry> entry = takeEntry(tableSource);
+    nextEntryMillis = entry.isPresent() ? timeMillis + ENTRY_INTERVAL_MILLIS : nextEntryMillis;
+    return entry;
+  }
+
+  /** Returns every waiting value, whatever the rate. */
+  List<OwnUseEntry> createAllEntries(IntFunction<OwnUseTable> tableSource) {
+    List<OwnUseEntry> entries = new ArrayList<>();
+    while (pendingByRegion.stream().anyMatch(pending -> !pending.offsets.isEmpty())) {
+      takeEntry(tableSource).ifPresent(entries::add);
+    }
+    return entries;
+  }
+
+  private Optional<OwnUseEntry> takeEntry(IntFunction<OwnUseTable> tableSource) {
     List<OwnUseEntry.Region> regions = new ArrayList<>();
     int remainingCount = OwnUseEntry.MAX_BATTERY_COUNT;
     for (int i = 0; i < pendingByRegion.size() && remainingCount > 0; i++) {
       remainingCount -= takeValues(tableSource.apply(nextRegionIndex), remainingCount, regions);
     }
-    if (regions.isEmpty()) {
-      return Optional.empty();
-    }
-    nextEntryMillis = timeMillis + ENTRY_INTERVAL_MILLIS;
-    return Optional.of(new OwnUseEntry(regions));
+    return regions.isEmpty() ? Optional.empty() : Optional.of(new OwnUseEntry(regions));
   }
 
   /** Adds changes of the next region to {@code regions}, and returns their count. */

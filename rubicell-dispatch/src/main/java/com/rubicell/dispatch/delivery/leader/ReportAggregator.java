@@ -25,6 +25,7 @@ final class ReportAggregator {
   private final DeliveryCollector deliveries = new DeliveryCollector();
   private final AvailabilityCollector availability = new AvailabilityCollector();
   private final PowerLimitCollector limits = new PowerLimitCollector();
+  private final OwnUseCollector firstOwnUse = new OwnUseCollector();
   private final OwnUseCollector ownUse = new OwnUseCollector();
   private final TelemetryMerger telemetry = new TelemetryMerger();
 
@@ -83,13 +84,22 @@ final class ReportAggregator {
     }
     report.steadyOffsets().forEach(delta -> telemetry.applySteadyOffsets(gateway, delta));
     report.summaries().forEach(summary -> telemetry.replaceSummary(gateway, summary));
-    report.ownUse().forEach(ownUse::addValues);
+    report.ownUse().forEach(this::addOwnUse);
     report.results().forEach(deliveries::addResult);
     for (GatewayReport.RegionProgress progress : report.progress()) {
       telemetry.recordMissedIndex(progress.regionIndex(), progress.missedIndex());
       gateway.applyProgress(progress);
     }
     return new GatewayRosters(gateway.getRosters(), gateway.hasShrunkRosters());
+  }
+
+  private void addOwnUse(GatewayReport.OwnUse values) {
+    OwnUseTable table = telemetry.getOwnUse(values.regionIndex());
+    for (int row = 0; row < values.offsets().length; row++) {
+      int offset = values.offsets()[row];
+      (table.isKnown(offset) ? ownUse : firstOwnUse)
+          .addValue(values.regionIndex(), offset, values.watts()[row]);
+    }
   }
 
   void recordRostersInUse(GatewayKey key, long appliedIndex) {
@@ -129,8 +139,10 @@ final class ReportAggregator {
   /** Returns the changes to {@code journaled}, which must include those of the previous call. */
   List<DispatchEntry> createStateEntries(
       JournaledStates journaled, Service formerService, long journalTimeMillis) {
+    // No battery may become available before its first own use is journaled.
     List<DispatchEntry> entries =
-        new ArrayList<>(availability.createEntries(gateways, journaled, formerService));
+        new ArrayList<>(firstOwnUse.createAllEntries(telemetry::getOwnUse));
+    entries.addAll(availability.createEntries(gateways, journaled, formerService));
     if (journaled.hasPowerLimits()) {
       entries.addAll(limits.createEntries(gateways, journaled, journalTimeMillis));
     }

@@ -4,7 +4,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Dispatch and delivery
 
-- In one run under faults, an instruction reached no battery and had no `unsent` event. A later run showed a likely cause: the event comes only when all spans have ended.
 - A leader that keeps its term through a pause of all replicas, or has under 256 MiB free, may not report a late start. Six such pauses each changed the term.
 - An instruction of 2 s for 2 batteries once had 20 setpoints in its `delivery`, probably the stops of batteries that moved in later.
 - When a site's partition heals, a settler that reconnects after its local replica may cause one needless handover.

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -98,10 +97,7 @@ class WrongJournalTimeTest {
     stepAllClocks(0);
     fixture.runForMillis(cease.issuedAtMillis() - 500 - fixture.simulation.getTimeMillis());
 
-    var outcome = fixture.submitRequest(fixture.createRequest("early", 10_000, "north"));
-    KnownIssue.expectFailure(
-        "instructions are out of order in the second before the issued_at of a fast cease",
-        () -> assertInstanceOf(DispatchReply.Accepted.class, outcome, outcome::toString));
+    fixture.requireAccepted(fixture.createRequest("early", 10_000, "north"));
     fixture.runForMillis(500);
     fixture.requireAccepted(fixture.createRequest("next", 10_000, "north"));
   }

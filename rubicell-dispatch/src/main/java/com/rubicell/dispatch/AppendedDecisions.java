@@ -19,7 +19,11 @@ final class AppendedDecisions {
   private final Schedule schedule;
   private final Map<String, Long> unappliedIndexById = new TreeMap<>();
   private final Map<Long, Unapplied> unappliedByIndex = new TreeMap<>();
-  private long futureCeaseMillis;
+  private final Map<Integer, AcceptanceTime> acceptanceTimeByRegion = new TreeMap<>();
+  private final AcceptanceTime leadershipTime;
+
+  /** One instant, as journal time and on the monotonic clock. */
+  record AcceptanceTime(long timeMillis, long monotonicNanos) {}
 
   private record Unapplied(String instructionId, int[] regionIndexes) {}
 
@@ -28,35 +32,30 @@ final class AppendedDecisions {
     this.log = log;
     this.state = state;
     schedule = state.getSchedule().copyWithoutAssignments();
-    futureCeaseMillis = log.getTimeMillis();
+    leadershipTime = new AcceptanceTime(log.getTimeMillis(), log.getMonotonicNanos());
   }
 
   Schedule getSchedule() {
     return schedule;
   }
 
-  /**
-   * Returns a journal time since which no cease was accepted whose issue time was beyond the limit
-   * of journal time.
-   */
-  long getFutureCeaseMillis() {
-    return futureCeaseMillis;
+  /** Returns the time of the region's last instruction, or of this leadership's start if later. */
+  AcceptanceTime getAcceptanceTime(int regionIndex) {
+    return acceptanceTimeByRegion.getOrDefault(regionIndex, leadershipTime);
   }
 
   /** Appends the entry that decides an id, and returns its index. */
   long appendDecision(String instructionId, DispatchEntry entry, long timeMillis) {
     long index = log.appendEntry(entry, timeMillis);
     schedule.applyEntry(index, timeMillis, entry);
-    if (entry.findInstruction().map(Instruction::issuedAtMillis).orElse(0L)
-        > timeMillis + InstructionProcessor.MAX_CLOCK_LEAD_MILLIS) {
-      futureCeaseMillis = timeMillis;
+    int[] regionIndexes =
+        entry.findInstruction().map(Instruction::getRegionIndexes).orElse(new int[0]);
+    var acceptanceTime = new AcceptanceTime(timeMillis, log.getMonotonicNanos());
+    for (int regionIndex : regionIndexes) {
+      acceptanceTimeByRegion.put(regionIndex, acceptanceTime);
     }
     unappliedIndexById.put(instructionId, index);
-    unappliedByIndex.put(
-        index,
-        new Unapplied(
-            instructionId,
-            entry.findInstruction().map(Instruction::getRegionIndexes).orElse(new int[0])));
+    unappliedByIndex.put(index, new Unapplied(instructionId, regionIndexes));
     log.awaitApplied(
         index,
         () -> {

@@ -202,18 +202,30 @@ final class InstructionDecision {
   }
 
   private Optional<String> findViolation(int regionIndex) {
-    return schedule.getIssueOrder().findViolation(submission, regionIndex, this::isOrderedBy);
+    return schedule
+        .getIssueOrder()
+        .findViolation(
+            submission,
+            regionIndex,
+            laterMillis ->
+                isOrderedBy(laterMillis, context.appended().getAcceptanceTime(regionIndex)));
   }
 
   /**
    * Returns whether an accepted instruction of {@code laterIssueMillis} makes this one out of
    * order. A cease that a clock ahead of journal time admitted orders what was issued before its
-   * entry. It orders the rest only while such a clock may still be right.
+   * entry. It orders the rest only while such a clock may still be right, or journal time has
+   * stepped to it before what that clock issued earlier has expired.
    */
-  private boolean isOrderedBy(long laterIssueMillis) {
+  private boolean isOrderedBy(long laterIssueMillis, AppendedDecisions.AcceptanceTime acceptance) {
     long earliestClockMillis = laterIssueMillis - InstructionProcessor.MAX_CLOCK_LEAD_MILLIS;
-    return earliestClockMillis <= timeMillis
-        || submission.instruction().issuedAtMillis() <= context.appended().getFutureCeaseMillis()
+    long elapsedMillis =
+        (context.log().getMonotonicNanos() - acceptance.monotonicNanos()) / 1_000_000;
+    return earliestClockMillis <= acceptance.timeMillis()
+        || submission.instruction().issuedAtMillis() <= acceptance.timeMillis()
+        || (earliestClockMillis <= timeMillis
+            && elapsedMillis
+                <= InstructionProcessor.MAX_AGE_MILLIS + InstructionProcessor.MAX_CLOCK_LEAD_MILLIS)
         || (laterIssueMillis <= timeMillis + MAX_ORDERING_LEAD_MILLIS
             && Arrays.stream(context.log().listAlternativeTimesMillis())
                 .anyMatch(clockMillis -> earliestClockMillis <= clockMillis));

@@ -28,7 +28,7 @@ public final class RestrictionClient {
    */
   public record Addition(
       Map<String, Instant> guaranteedFromById, List<BookingAtRisk> atRisk, JsonNode json) {
-    private static Addition fromJson(JsonNode json) {
+    public static Addition fromJson(JsonNode json) {
       Map<String, Instant> guaranteedFromById = new LinkedHashMap<>();
       for (JsonNode element : json.path("restrictions")) {
         guaranteedFromById.put(

@@ -81,6 +81,11 @@ final class RestrictionCheck implements BatteryRecorder {
     int checkedCount = 0;
     for (ScheduledRestriction row : workload.restrictions()) {
       Restriction restriction = row.createRestriction(startNanos / 1_000_000);
+      String refusal = history.refusalById().get(restriction.restrictionId());
+      if (refusal != null) {
+        violations.add(Kind.R1_REFUSED, restriction.restrictionId() + " was not added: " + refusal);
+        continue;
+      }
       long fromNanos =
           1_000_000
               * Objects.requireNonNull(
@@ -100,7 +105,7 @@ final class RestrictionCheck implements BatteryRecorder {
     history.answerNanos().forEach(answers::recordNanos);
     report
         .putObject("restrictions")
-        .put("added", workload.restrictions().size())
+        .put("added", history.guaranteedMillisById().size())
         .put("checked", checkedCount)
         .put("max_use_percent", Math.round(1000 * maxLimitShare) / 10.0)
         .set("answer_ms", answers.toJson());

@@ -35,7 +35,8 @@ public final class Violations {
     P5_ANSWER_CHANGED,
     P5_READING_NOT_ACCEPTED,
     R1_LIMIT_EXCEEDED,
-    R1_OPT_OUT_IGNORED
+    R1_OPT_OUT_IGNORED,
+    R1_REFUSED
   }
 
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);

@@ -75,6 +75,13 @@ final class HistoryCheckerTest {
             "setpoint above a limit", Kind.R1_LIMIT_EXCEEDED, run -> run.addLimits(499, 499)),
         new Defect(
             "setpoint after an opt-out", Kind.R1_OPT_OUT_IGNORED, run -> run.addLimits(0, 0)),
+        new Defect(
+            "refused restriction",
+            Kind.R1_REFUSED,
+            run -> {
+              run.addLimits(500, 500);
+              run.refusalById = Map.of("limit", "end_at has passed");
+            }),
         new Defect("missing entry", Kind.P1_LOST, run -> run.decisions.removeFirst()),
         new Defect(
             "other entry hash",
@@ -401,6 +408,7 @@ final class HistoryCheckerTest {
     private final Map<Integer, ObjLongConsumer<BatteryRecorder>> events = new TreeMap<>();
     private final Map<Long, Span> spansByIndex = new TreeMap<>();
     private final List<ScheduledRestriction> restrictions = new ArrayList<>();
+    Map<String, String> refusalById = Map.of();
     private int maxDischargeWatts = 500;
     private String latestTotals = "b,2,300";
     private List<Integer> journaledSecondOffsets = List.of(0, 1);
@@ -611,7 +619,7 @@ final class HistoryCheckerTest {
               records.stream().map(InstructionRecord::instruction).toList(),
               List.of(),
               restrictions);
-      new RestrictionHistory(Map.of("limit", startEpochNanos / 1_000_000), List.of(1L))
+      new RestrictionHistory(Map.of("limit", startEpochNanos / 1_000_000), refusalById, List.of(1L))
           .write(directory);
       var journaledSeconds = new ReadingSeconds(1);
       journaledSecondOffsets.forEach(offset -> journaledSeconds.addReading(0, offset));

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class RestrictionCheckTest {
   private final long startNanos = System.nanoTime();
   @TempDir private Path directory;
+  private Map<String, String> refusalById = Map.of();
 
   @Test
   void acceptsOpposingRampsAndSetpointsOutsideTheGuarantee() throws IOException {
@@ -55,6 +56,14 @@ final class RestrictionCheckTest {
   void findsAHeldBatteryThatHasOptedOut() throws IOException {
     assertEquals(
         Set.of(Kind.R1_OPT_OUT_IGNORED),
+        listViolations(recorder -> recorder.recordSetpoint(2, toNanos(20), 2, 0, true)));
+  }
+
+  @Test
+  void reportsARestrictionThatWasRefused() throws IOException {
+    refusalById = Map.of("away", "end_at has passed");
+    assertEquals(
+        Set.of(Kind.R1_REFUSED),
         listViolations(recorder -> recorder.recordSetpoint(2, toNanos(20), 2, 0, true)));
   }
 
@@ -92,7 +101,7 @@ final class RestrictionCheckTest {
     WorkloadDirectory.writeWorkload(workload, directory.resolve("copy"));
     assertEquals(workload, WorkloadDirectory.readWorkload(directory.resolve("copy")));
     long guaranteedMillis = HistoryClock.toEpochNanos(toNanos(10)) / 1_000_000;
-    new RestrictionHistory(Map.of("limit", guaranteedMillis, "away", guaranteedMillis), List.of(1L))
+    new RestrictionHistory(Map.of("limit", guaranteedMillis, "away", guaranteedMillis), refusalById, List.of(1L))
         .write(directory);
     try (var writer =
         new BatteryHistoryWriter(directory.resolve("0" + BatteryHistoryWriter.FILE_SUFFIX))) {

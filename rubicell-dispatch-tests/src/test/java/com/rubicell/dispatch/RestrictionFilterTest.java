@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import java.util.Locale;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -37,9 +38,9 @@ class RestrictionFilterTest {
 
     DispatchReply reply = listRestrictions(filter, "unknown");
 
-    KnownIssue.expectFailure(
-        "a listing of restrictions with an unknown id is empty instead of an error",
-        () -> assertFalse(reply instanceof RestrictionPage, filter + " 'unknown' got " + reply));
+    assertEquals(
+        "the fleet has no " + filter.name().toLowerCase(Locale.ROOT) + " 'unknown'",
+        assertInstanceOf(DispatchReply.Rejected.class, reply).detail());
   }
 
   private DispatchReply listRestrictions(Filter filter, String id) {

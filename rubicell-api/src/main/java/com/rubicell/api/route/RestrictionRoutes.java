@@ -69,8 +69,13 @@ public final class RestrictionRoutes {
             access.sendQuery(
                 request,
                 parseQuery(request),
-                RestrictionPage.class,
-                RestrictionRoutes::formatPage));
+                DispatchReply.class,
+                reply -> {
+                  if (reply instanceof Rejected rejected) {
+                    throw new ApiException(404, "not_found", rejected.detail());
+                  }
+                  return formatPage((RestrictionPage) reply);
+                }));
   }
 
   private static ListRestrictions parseQuery(ApiRequest request) {
@@ -157,6 +162,7 @@ public final class RestrictionRoutes {
                   .forEach(answer.putArray("ignored_columns")::add);
               ArrayNode warnings = answer.putArray("warnings");
               CsvReader.findTruncationWarning(request.getBody()).ifPresent(warnings::add);
+              RestrictionCsv.findSmallLimitWarning(restrictions).ifPresent(warnings::add);
               return restrictions;
             })
         .onSuccess(

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.restriction;
 
+import com.rubicell.dispatch.request.DispatchReply;
+import java.util.Locale;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions;
@@ -21,8 +23,18 @@ public final class RestrictionQueries {
 
   private RestrictionQueries() {}
 
-  public static RestrictionPage listRestrictions(
+  /** Returns a {@link RestrictionPage}, or a rejection if the filter names nothing in the fleet. */
+  public static DispatchReply listRestrictions(
       DispatchState state, ListRestrictions query, long timeMillis) {
+    if (!isKnown(state.getFleet(), query)) {
+      return new DispatchReply.Rejected(
+          "the fleet has no "
+              + query.filter().name().toLowerCase(Locale.ROOT)
+              + " '"
+              + query.filterValue()
+              + "'",
+          List.of());
+    }
     List<RestrictionSummary> page = new ArrayList<>();
     Iterator<StoredRestriction> candidates = streamCandidates(state, query, timeMillis).iterator();
     String lastId = query.afterId();
@@ -41,6 +53,16 @@ public final class RestrictionQueries {
     }
     return new RestrictionPage(
         timeMillis, page, candidates.hasNext() ? Optional.of(lastId) : Optional.empty());
+  }
+
+  private static boolean isKnown(Fleet fleet, ListRestrictions query) {
+    String id = query.filterValue();
+    return switch (query.filter()) {
+      case NONE, RESTRICTION_ID -> true;
+      case ZONE_ID -> fleet.getZones().findSpelling(id).equals(Optional.of(id));
+      case BATTERY_ID -> fleet.findBatteryIndex(id) >= 0;
+      case REGION_ID -> fleet.findRegionIndex(id) >= 0;
+    };
   }
 
   /** Counts the restrictions among which a filtered page is selected. */

@@ -1,5 +1,8 @@
 package com.rubicell.model.csv;
 
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.rubicell.model.dispatch.BatteryRating;
@@ -44,6 +47,9 @@ public final class RestrictionCsv {
   /** No inverter follows a smaller setpoint, so a smaller value is in the wrong unit. */
   private static final int MIN_VALUE = 100;
 
+  /** A file is in watts if half of its limits above 0 are at least this. */
+  private static final int TYPICAL_MIN_WATTS = 1_000;
+
   private RestrictionCsv() {}
 
   /**
@@ -53,9 +59,47 @@ public final class RestrictionCsv {
    */
   public static List<Restriction> parse(
       String sourceName, byte[] content, Map<String, String> errorById) {
+    List<Restriction> restrictions = parseRows(sourceName, content, errorById, each -> each);
+    int[] watts = restrictions.stream().flatMapToInt(RestrictionCsv::streamLimitWatts).toArray();
+    if (Arrays.stream(watts).anyMatch(value -> value < MIN_VALUE)
+        && 2 * Arrays.stream(watts).filter(value -> value >= TYPICAL_MIN_WATTS).count()
+            < watts.length) {
+      // This names the line of each small limit.
+      parseRows(sourceName, content, errorById, RestrictionCsv::requirePlausibleUnits);
+    }
+    requireKnownLimits(sourceName, content, REQUIRED_COLUMNS);
+    return restrictions;
+  }
+
+  /** Returns a warning if {@link #parse} has read limits that are too small for an inverter. */
+  public static Optional<String> findSmallLimitWarning(List<Restriction> restrictions) {
+    List<Restriction> small =
+        restrictions.stream()
+            .filter(each -> streamLimitWatts(each).anyMatch(watts -> watts < MIN_VALUE))
+            .toList();
+    return small.stream()
+        .findFirst()
+        .map(
+            first ->
+                small.size()
+                    + " of the restrictions, starting with "
+                    + first.restrictionId()
+                    + ", have a limit from 1 to 99, which was read as watts; no inverter delivers so little");
+  }
+
+  private static IntStream streamLimitWatts(Restriction restriction) {
+    return IntStream.of(
+            restriction.maxExportWatts().orElse(0), restriction.maxImportWatts().orElse(0))
+        .filter(watts -> watts > 0);
+  }
+
+  private static List<Restriction> parseRows(
+      String sourceName,
+      byte[] content,
+      Map<String, String> errorById,
+      UnaryOperator<Restriction> validator) {
     Set<String> ids = new HashSet<>();
-    List<Restriction> restrictions =
-        CsvReader.parse(
+    return CsvReader.parse(
             sourceName,
             content,
             REQUIRED_COLUMNS,
@@ -67,15 +111,13 @@ public final class RestrictionCsv {
               if (errorById.containsKey(id)) {
                 throw new IllegalArgumentException(id + ": " + errorById.get(id));
               }
-              return parseRow(
+              return validator.apply(parseRow(
                   row,
                   row.hasValue("start_at")
                       ? Optional.of(parseMillis(row, "start_at"))
                       : Optional.empty(),
-                  parseMillis(row, "end_at"));
+                  parseMillis(row, "end_at")));
             });
-    requireKnownLimits(sourceName, content, REQUIRED_COLUMNS);
-    return restrictions;
   }
 
   /** Throws a {@link CsvException} if a valid file has numbers under another name for a limit. */
@@ -121,9 +163,9 @@ public final class RestrictionCsv {
         .toList();
   }
 
-  /** Reads every column but the times. */
+  /** Reads every column but the times. It accepts a power limit of any size. */
   public static Restriction parseRow(CsvRow row, Optional<Long> startMillis, long endMillis) {
-    return requirePlausibleUnits(
+    var restriction =
         new Restriction(
             row.getIdentifier(ID_COLUMN),
             row.getText("zone_id"),
@@ -134,7 +176,9 @@ public final class RestrictionCsv {
             endMillis,
             parseValue(row, "max_export_w"),
             parseValue(row, "max_import_w"),
-            parseValue(row, "reserve_wh")));
+            parseValue(row, "reserve_wh"));
+    requirePlausibleValue("reserve_wh", restriction.reserveWattHours(), "watt-hours");
+    return restriction;
   }
 
   /** Returns {@code restriction}, unless a value seems to be in kilowatts or kilowatt-hours. */

@@ -98,11 +98,18 @@ final class CsvReaderTest {
         a,y,,2027-01-31 18:00,40000
         b,z,,2027-01-31 18:00,88
         """;
-    KnownIssue.expectFailure(
-        "a limit under 100 W refuses its whole file",
-        () ->
-            assertDoesNotThrow(
-                () -> RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of())));
+    List<Restriction> restrictions = RestrictionCsv.parse("r.csv", text.getBytes(UTF_8), Map.of());
+    assertEquals(Optional.of(88), restrictions.getLast().maxExportWatts());
+    assertTrue(
+        RestrictionCsv.findSmallLimitWarning(restrictions)
+            .orElseThrow()
+            .startsWith("1 of the restrictions, starting with b,"));
+
+    byte[] kilowatts = text.replace("40000", "400").getBytes(UTF_8);
+    String message =
+        assertThrows(CsvException.class, () -> RestrictionCsv.parse("r.csv", kilowatts, Map.of()))
+            .getMessage();
+    assertTrue(message.contains("line 3: max_export_w is in watts, not kilowatts"), message);
   }
 
   @Test

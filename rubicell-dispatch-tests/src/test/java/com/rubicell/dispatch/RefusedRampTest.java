@@ -31,11 +31,7 @@ class RefusedRampTest {
 
     Outcome outcome = fixture.submitRequest(createRamp("available", availableWatts));
 
-    KnownIssue.expectFailure(
-        "a ramp to the available_w of a refused ramp is refused too",
-        () ->
-            assertInstanceOf(
-                Accepted.class, outcome, "a ramp to " + availableWatts + " W got " + outcome));
+    assertInstanceOf(Accepted.class, outcome, "a ramp to " + availableWatts + " W got " + outcome);
   }
 
   private InstructionRequest createRamp(String id, long peakWatts) {

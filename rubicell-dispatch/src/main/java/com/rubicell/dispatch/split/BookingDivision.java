@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
@@ -55,6 +56,9 @@ public final class BookingDivision {
     if (!new ProfilePoints(profile.offsetsMillis(), profile.watts()).isCease()) {
       divideLevels(loop);
     }
+    if (refusal.isPresent() && !isConstant()) {
+      confirmAvailableWatts(refusal.get(), loop);
+    }
     if (refusal.isEmpty()) {
       loop.runIterations(
           splits.length,
@@ -79,12 +83,11 @@ public final class BookingDivision {
     if (refusal.isEmpty() && deficits.isEmpty()) {
       return;
     }
-    boolean isConstant = Arrays.stream(profile.watts()).distinct().count() == 1;
+    boolean isConstant = isConstant();
     if (refusal.isPresent() && !isConstant) {
       return;
     }
-    PowerRange[] ranges = new PowerRange[offers.size()];
-    loop.runIterations(ranges.length, i -> ranges[i] = offers.get(i).computeRange());
+    PowerRange[] ranges = computeRanges(loop);
     if (Arrays.stream(ranges).anyMatch(PowerRange::isEmpty)) {
       refusal = refusal.map(old -> replaceAvailableWatts(old, 0));
       return;
@@ -104,6 +107,51 @@ public final class BookingDivision {
       availableWatts = isExport ? maxTotalWatts : Arrays.stream(minWatts).sum();
       refusal = refusal.map(old -> replaceAvailableWatts(old, availableWatts));
     }
+  }
+
+  private boolean isConstant() {
+    return Arrays.stream(profile.watts()).distinct().count() == 1;
+  }
+
+  private PowerRange[] computeRanges(ParallelLoop loop) {
+    PowerRange[] ranges = new PowerRange[offers.size()];
+    loop.runIterations(ranges.length, i -> ranges[i] = offers.get(i).computeRange());
+    return ranges;
+  }
+
+  /**
+   * The sum of the offers ignores what later bookings need of this span. If the profile is refused
+   * when it is scaled to that peak, the refusal states the end of the regions' ranges, or else 0.
+   */
+  private void confirmAvailableWatts(Splitter.Infeasible old, ParallelLoop loop) {
+    if (old.leastWatts() != 0 || acceptsPeak(old, old.availableWatts(), loop)) {
+      return;
+    }
+    long watts =
+        Arrays.stream(computeRanges(loop))
+            .mapToLong(old.requestedWatts() > 0 ? PowerRange::maxWatts : PowerRange::minWatts)
+            .sum();
+    refusal = Optional.of(replaceAvailableWatts(old, acceptsPeak(old, watts, loop) ? watts : 0));
+  }
+
+  /** Returns whether the profile fits if the peak that {@code old} refused is {@code peakWatts}. */
+  private boolean acceptsPeak(Splitter.Infeasible old, long peakWatts, ParallelLoop loop) {
+    if (Long.signum(peakWatts) != Long.signum(old.requestedWatts())) {
+      return false;
+    }
+    long[] watts =
+        Arrays.stream(profile.watts())
+            .map(value -> Proportions.scaleValue(value, peakWatts, old.requestedWatts()))
+            .toArray();
+    var scaled =
+        new BookingDivision(
+            offers,
+            setpoints,
+            new Profile(profile.startMillis(), profile.offsetsMillis(), watts),
+            baselineWatts,
+            inputVersion);
+    scaled.divideLevels(loop);
+    return scaled.refusal.isEmpty() && scaled.deficits.isEmpty();
   }
 
   private static Splitter.Infeasible replaceAvailableWatts(Splitter.Infeasible old, long watts) {

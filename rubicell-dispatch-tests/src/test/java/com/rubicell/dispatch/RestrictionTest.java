@@ -181,11 +181,31 @@ final class RestrictionTest {
             new long[] {40_000, 40_000}));
     requireAdded(createLimit("works", 0, 59_000, 200));
     fixture.runForMillis(startMillis + 2_000 - getTimeMillis());
-    long firstWatts = fixture.sumPowerWatts("");
-    KnownIssue.expectFailure(
-        "a zone regains a higher limit only after a loan", () -> assertEquals(40_000, firstWatts));
+    assertEquals(40_000, fixture.sumPowerWatts(""));
     fixture.runForMillis(35_000);
     assertEquals(40_000, fixture.sumPowerWatts(""));
+  }
+
+  @Test
+  void spreadsGatheredSharesAsSoonAsABookingNeedsThem() {
+    requireAdded(createLimit("usual", 0, HOUR_MILLIS, 20_000));
+    requireAdded(createLimit("works", 0, 30_000, 200));
+    fixture.runForMillis(10_000);
+    long startMillis = getTimeMillis() + 25_000;
+    assertEquals(30_000, queryOffer(startMillis));
+    fixture.requireAccepted(
+        new InstructionRequest(
+            "booking",
+            getTimeMillis(),
+            List.of("north"),
+            0,
+            Optional.of(startMillis),
+            new int[] {0, 600_000},
+            new long[] {30_000, 30_000}));
+
+    fixture.runForMillis(7_000);
+
+    assertEquals(40_000, queryOffer(startMillis));
   }
 
   /** The leader visits the regions in turn, so each delay starts with another. */
@@ -253,15 +273,16 @@ final class RestrictionTest {
     assertTrue(isHeld(inverter));
   }
 
-  @Test
-  void keepsOtherBatteriesRunningThroughAShortOutageAtTheStartOfAnOptOut() {
-    fixture.requireAccepted(fixture.createRequest("low", 10_000, "north"));
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 35_000})
+  void keepsOtherBatteriesRunningThroughAShortOutageAtTheStartOfAnOptOut(int levelWatts) {
+    fixture.requireAccepted(fixture.createRequest("level", levelWatts, "north"));
     long startMillis = getTimeMillis() + 40_000;
     requireAdded(createOptOut("away", 40_000, HOUR_MILLIS, "in-0"));
     fixture.runForMillis(startMillis - 7_000 - getTimeMillis());
     fixture.getReplicas().forEach(replica -> replica.environment().crash());
     fixture.runForMillis(8_000);
-    assertEquals(10_000, fixture.sumPowerWatts(""));
+    assertEquals(levelWatts, fixture.sumPowerWatts(""));
     assertEquals(0, fixture.sumPowerWatts("in-0"));
   }
 

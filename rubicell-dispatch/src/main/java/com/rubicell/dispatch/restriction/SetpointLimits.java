@@ -21,7 +21,8 @@ public final class SetpointLimits {
   private static final long MIN_DURATION_MILLIS = 8_000;
 
   /**
-   * With ample power, setpoints are extended past a restriction's start this long before their end.
+   * If the level needs no more power than a restriction leaves, setpoints are extended past its
+   * start this long before their end.
    * That covers a default lease, so no shorter outage stops the other batteries.
    */
   private static final long EARLY_EXTENSION_MILLIS = 16_000;
@@ -86,13 +87,13 @@ public final class SetpointLimits {
             > assignedEndMillis;
   }
 
-  /** Returns whether the batteries have twice the power for the level and the released homes. */
+  /** Returns whether the batteries have the power for the level and the released homes. */
   private static boolean hasAmplePower(LimitedRegion region, Profile level) {
     long homeWatts = region.findUncontrolledHomes().ownUseWatts();
     for (Direction direction : Direction.values()) {
       long watts = level.computePeakWatts(direction) + direction.getMagnitude(-homeWatts);
       if (watts > 0
-          && 2 * watts
+          && watts
               > region.computeCapacity(direction, MIN_AMPLE_DURATION_MILLIS).totalWatts()) {
         return false;
       }

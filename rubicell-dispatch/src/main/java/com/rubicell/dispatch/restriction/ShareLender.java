@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.restriction;
 
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.fleet.BatteryLimits;
@@ -119,6 +120,10 @@ final class ShareLender {
     BatteryLimits limits = restrictions.getSetpointLimits(new Span(timeMillis, timeMillis));
     long nowNanos = monotonicClock.getAsLong();
     boolean admitsLoans = log.admitsRecurringEntries();
+    List<Span> windows =
+        Arrays.stream(Direction.values())
+            .map(each -> SharePlanner.findWindow(state.getSchedule(), regionIndex, each, timeMillis))
+            .toList();
     List<Zone> dueZones = new ArrayList<>();
     for (Zone zone : restrictions.listLimitedZones(timeMillis)) {
       Loan loan = getLoan(zone.zoneId());
@@ -132,13 +137,30 @@ final class ShareLender {
               ? loan.isVerified && nowNanos - loan.leaseEndNanos >= 0 && admitsLoans
               : selectOwner(zone) == regionIndex;
       slicedBatteryCount += 1 + zone.offsets().length / COMPARISON_COST_DIVISOR;
-      if (canChange
-          && (loan.sample == null || loan.sample.isOutdated(zone, region, limits, timeMillis))) {
-        loan.sample = ZoneSample.createSample(zone, region, limits, timeMillis);
+      if (!canChange) {
+        continue;
+      }
+      List<Integer> targetWatts = listTargetWatts(zone, windows, timeMillis);
+      if (loan.sample == null
+          || loan.sample.isOutdated(zone, region, limits, targetWatts, timeMillis)) {
+        loan.sample = ZoneSample.createSample(zone, region, limits, targetWatts, timeMillis);
         dueZones.add(zone);
       }
     }
     return dueZones;
+  }
+
+  /** Returns the limit that the shares must suit in each direction, or 0. */
+  private static List<Integer> listTargetWatts(Zone zone, List<Span> windows, long timeMillis) {
+    List<Integer> watts = new ArrayList<>(windows.size());
+    for (Direction direction : Direction.values()) {
+      watts.add(
+          SharePlanner.findTightestLimit(
+                  zone, direction, windows.get(direction.ordinal()), timeMillis)
+              .map(stored -> stored.getLimitWatts(direction))
+              .orElse(0));
+    }
+    return watts;
   }
 
   /**

@@ -42,9 +42,9 @@ final class SharePlanner {
   /**
    * The state in one direction. Each array is by region offset, and covers only {@link #zones}.
    *
-   * @param horizonMillis the time up to which shares are prepared for the limits that start
+   * @param window see {@link #findWindow}
    */
-  private record Columns(int[] powerWatts, long[] joules, int[] ratedWatts, long horizonMillis) {}
+  private record Columns(int[] powerWatts, long[] joules, int[] ratedWatts, Span window) {}
 
   SharePlanner(DispatchState state, int regionIndex, List<Zone> zones, long timeMillis) {
     this.regionIndex = regionIndex;
@@ -69,17 +69,17 @@ final class SharePlanner {
     for (Direction direction : Direction.values()) {
       columnsByDirection.put(
           direction,
-          copyColumns(limited, offsets, direction, findHorizon(state.getSchedule(), direction)));
+          copyColumns(limited, offsets, direction, findWindow(state.getSchedule(), regionIndex, direction, timeMillis)));
     }
   }
 
   private static Columns copyColumns(
-      LimitedRegion limited, BitSet offsets, Direction direction, long horizonMillis) {
+      LimitedRegion limited, BitSet offsets, Direction direction, Span window) {
     Capacity capacity =
         limited.computeResplitCapacity(
             direction, POWER_DURATION_MILLIS, Long.MAX_VALUE, /* countsPresentLevel= */ true);
     int length = offsets.length();
-    var columns = new Columns(new int[length], new long[length], new int[length], horizonMillis);
+    var columns = new Columns(new int[length], new long[length], new int[length], window);
     for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
       columns.powerWatts()[offset] = capacity.getWatts(offset);
       columns.joules()[offset] = limited.region().getUsableJoules(offset, direction);
@@ -89,28 +89,35 @@ final class SharePlanner {
   }
 
   /**
-   * Only setpoints protect their shares, so the look-ahead stops at the first power that has none.
-   * A booking needs the shares of the tightest limit during its span, and the rest of a running
-   * level those of the limit that follows its setpoints.
+   * Returns the times whose limits the shares must suit. Only setpoints protect their shares, so the
+   * look-ahead stops at the first power that has none. A booking needs the shares of the tightest
+   * limit during its span, and the rest of a running level those of the limit that follows its
+   * setpoints. A limit that ends before the region's next power needs none.
    */
-  private long findHorizon(Schedule schedule, Direction direction) {
-    long horizonMillis = Span.INFINITE_MILLIS;
+  static Span findWindow(Schedule schedule, int regionIndex, Direction direction, long timeMillis) {
+    long maxMillis = timeMillis + LOOK_AHEAD_MILLIS;
+    long startMillis = Span.INFINITE_MILLIS;
+    long horizonMillis = maxMillis;
     for (Schedule.Level level : schedule.getLevels(regionIndex)) {
       long endMillis = level.span().endMillis();
       if (endMillis <= timeMillis || level.profile().findPeakIndex(direction) < 0) {
         continue;
       }
+      startMillis = Math.min(startMillis, level.span().startMillis());
       if (!schedule.isAssigned(level)) {
         horizonMillis = endMillis - 1;
         break;
       }
-      long assignedEndMillis = assignment.orElseThrow().profile().getEndMillis();
+      long assignedEndMillis =
+          schedule.findAssignment(regionIndex).orElseThrow().profile().getEndMillis();
       if (assignedEndMillis < endMillis) {
         horizonMillis = assignedEndMillis + RegionRestrictions.TIMING_MARGIN_MILLIS;
         break;
       }
     }
-    return Math.clamp(horizonMillis, timeMillis, timeMillis + LOOK_AHEAD_MILLIS);
+    horizonMillis = Math.clamp(horizonMillis, timeMillis, maxMillis);
+    return new Span(
+        startMillis > horizonMillis ? timeMillis : Math.max(timeMillis, startMillis), horizonMillis);
   }
 
   /**
@@ -158,7 +165,7 @@ final class SharePlanner {
                     .sum());
     Columns columns = Objects.requireNonNull(columnsByDirection.get(direction));
     StoredRestriction tightest =
-        findTightestLimit(zone, direction, columns.horizonMillis()).orElse(null);
+        findTightestLimit(zone, direction, columns.window(), timeMillis).orElse(null);
     if (tightest == null) {
       return shares;
     }
@@ -189,9 +196,12 @@ final class SharePlanner {
         });
   }
 
-  /** Returns the lowest limit above 0 W that starts by {@code horizonMillis}, or else the next. */
-  private Optional<StoredRestriction> findTightestLimit(
-      Zone zone, Direction direction, long horizonMillis) {
+  /**
+   * Returns the lowest limit above 0 W during {@code window}, or else the lowest before it, or else
+   * the next.
+   */
+  static Optional<StoredRestriction> findTightestLimit(
+      Zone zone, Direction direction, Span window, long timeMillis) {
     return zone.restrictions().stream()
         .filter(
             stored ->
@@ -200,7 +210,8 @@ final class SharePlanner {
                     && stored.getLimitWatts(direction) != BatteryLimits.UNLIMITED)
         .min(
             Comparator.comparingLong(
-                    (StoredRestriction stored) -> Math.max(stored.startMillis(), horizonMillis))
+                    (StoredRestriction stored) -> Math.max(stored.startMillis(), window.endMillis()))
+                .thenComparing(stored -> stored.endMillis() <= window.startMillis())
                 .thenComparingInt(stored -> stored.getLimitWatts(direction)));
   }
 

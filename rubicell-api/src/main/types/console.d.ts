@@ -88,7 +88,7 @@ interface Restriction {
 
 type Notice = { index: number; time: string } & (
   | ({ event: "displaced"; caused_by: string } & InstructionReference & Span)
-  | ({ event: "at_risk"; caused_by: string } & EnergyDeficit)
+  | ({ event: "at_risk"; caused_by?: string } & EnergyDeficit)
   | { event: "unsent" | "unconfirmed" | "partly_unsent"; instructions: InstructionReference[] }
   | { event: "seal_incomplete"; seal: number; missing_shards: number[] }
 );

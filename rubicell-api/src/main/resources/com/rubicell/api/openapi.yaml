@@ -287,7 +287,7 @@ paths:
     get:
       operationId: listRestrictions
       summary: Restrictions in order of their ids
-      description: At most one of zone_id, battery_id and region_id may be given.
+      description: At most one of zone_id, battery_id and region_id may be given. An id that the fleet does not have gets 404.
       x-roles: [operator, administrator, viewer, auditor]
       parameters:
         - {name: zone_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
@@ -1058,7 +1058,8 @@ components:
               regions: {type: array, items: {$ref: "#/components/schemas/Id"}, description: The regions that a partly unsent instruction missed.}
     AtRiskEvent:
       type: object
-      required: [event, index, time, caused_by, instruction_index, region_id, missing_wh]
+      description: It has no caused_by if no request caused it, as when batteries go offline.
+      required: [event, index, time, instruction_index, region_id, missing_wh]
       properties:
         event: {enum: [at_risk]}
         index: {type: integer, format: int64, description: "The index of the outcome or the restrictions that caused it, or a later one if that outcome has at_risk_deferred."}

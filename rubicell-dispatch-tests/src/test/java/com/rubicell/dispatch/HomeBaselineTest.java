@@ -187,22 +187,7 @@ class HomeBaselineTest {
     inverters.subList(0, 2).forEach(inverter -> inverter.homeWatts = 4_000);
     cluster.runForMillis(700_000);
     long offerWatts = fetchNorthOffer(2 * HOUR + 700, 600).exportCapacityWatts();
-    KnownIssue.expectFailure(
-        "an offer assumes that all homes of a region use the same",
-        () -> assertTrue(offerWatts <= 10_000, offerWatts + " W"));
-  }
-
-  @Test
-  void reportsABookingThatOfflineBatteriesLeaveShort() {
-    connectHomes(0, 0);
-    fixture.bookNorth("later", 600, 960, 20_000);
-    cluster.disconnectBattery("north-0");
-    cluster.runForMillis(60_000);
-    assertEquals(500, fixture.fetchNorthSchedule().spans().getFirst().missingWattHours());
-    boolean isReported =
-        cluster.listEvents().stream().anyMatch(event -> !event.getChange().atRisk().isEmpty());
-    KnownIssue.expectFailure(
-        "batteries that go offline cause no at_risk event", () -> assertTrue(isReported));
+    assertEquals(10_000, offerWatts);
   }
 
   private RestrictionsAdded addOptOut(int startSecond) {

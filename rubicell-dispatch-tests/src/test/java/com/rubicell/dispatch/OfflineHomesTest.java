@@ -50,6 +50,23 @@ final class OfflineHomesTest {
     assertEquals(10_000, cluster.sumPowerWatts("south"));
   }
 
+  /** The level counts the last own use of north-0, which the nine others must import too. */
+  @Test
+  void deductsTheHomeOfAnOfflineBatteryFromTheOtherDirection() {
+    var inverter = new TestInverter();
+    inverter.homeWatts = 2_000;
+    cluster.connectInverter("north-0", inverter);
+    cluster.runForMillis(20_000);
+    cluster.disconnectBattery("north-0");
+    cluster.runForMillis(10_000);
+
+    for (RegionStatus north : List.of(cluster.listRegions().getFirst(), fetchNorthOffer(600, 60))) {
+      assertEquals(
+          List.of(45_000L, 34_000L),
+          List.of(north.exportCapacityWatts(), north.importCapacityWatts()));
+    }
+  }
+
   private RegionStatus fetchNorthOffer(int startSecond, int durationSeconds) {
     Optional<Long> startMillis = Optional.of(fixture.originMillis + 1000L * startSecond);
     return cluster

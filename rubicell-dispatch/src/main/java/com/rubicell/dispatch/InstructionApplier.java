@@ -161,9 +161,11 @@ final class InstructionApplier {
 
   void applyBookingRisk(EntryHeader header, BookingRiskEntry entry) {
     state.getDeferredRisks().applyCheck(entry);
-    state
-        .getEvents()
-        .findInstructionId(entry.causeIndex())
+    Optional<String> cause =
+        entry.causeIndex() == BookingRiskEntry.NO_CAUSE
+            ? Optional.of("")
+            : state.getEvents().findInstructionId(entry.causeIndex());
+    cause
         .filter(_ -> !entry.atRisk().isEmpty())
         .ifPresent(
             causeId ->

@@ -116,19 +116,20 @@ public final class ScheduleFormatter {
   }
 
   private static ObjectNode createEvent(String type, DispatchReply.EventStatus status) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("index", status.index())
-        .put("time", OutcomeFormatter.formatTime(status.timeMillis()))
-        .put("event", type)
-        .put(
-            "caused_by",
-            switch (status.event()) {
-              case DispatchEvent.RestrictionsChanged change ->
-                  change.restrictions().getFirst().restriction().restrictionId();
-              case DispatchEvent.BookingsAtRisk risks -> risks.causeId();
-              default -> ((DispatchEvent.Decision) status.event()).instructionId();
-            });
+    String causeId =
+        switch (status.event()) {
+          case DispatchEvent.RestrictionsChanged change ->
+              change.restrictions().getFirst().restriction().restrictionId();
+          case DispatchEvent.BookingsAtRisk risks -> risks.causeId();
+          default -> ((DispatchEvent.Decision) status.event()).instructionId();
+        };
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("index", status.index())
+            .put("time", OutcomeFormatter.formatTime(status.timeMillis()))
+            .put("event", type);
+    return causeId.isEmpty() ? json : json.put("caused_by", causeId);
   }
 
   private static ObjectNode formatDisplacement(

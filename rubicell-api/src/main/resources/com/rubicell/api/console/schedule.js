@@ -78,7 +78,7 @@ function describeNotice(notice) {
     case "displaced":
       return `${notice.caused_by} displaced the booking ${formatReference(notice)} in ${formatIds(notice.regions)} from ${formatDateTime(notice.start_at)} to ${formatDateTime(notice.end_at)}`;
     case "at_risk":
-      return `${notice.caused_by} left the booking ${formatReference(notice)} short of ${formatWattHours(notice.missing_wh)} in ${notice.region_id}`;
+      return `${notice.caused_by ?? "A change in the fleet"} left the booking ${formatReference(notice)} short of ${formatWattHours(notice.missing_wh)} in ${notice.region_id}`;
     case "unsent":
       return `${formatIds(notice.instructions.map(formatReference))} ended without reaching any battery`;
     case "unconfirmed":

@@ -54,7 +54,6 @@ final class BatteryClasses {
           count * importWatts);
     }
 
-    /** A negative {@code count} removes batteries. */
     void addTo(EnergyHistogram target, int count) {
       target
           .getOrCreateBucket(destinationIndex, exportWatts, importWatts, capacityWattHours)
@@ -245,32 +244,48 @@ final class BatteryClasses {
   List<EnergyHistogram.Row> listRows(IntPredicate destinationFilter) {
     return classByKey.size() > MAX_EXACT_ROW_COUNT
         ? histogram.listRows(destinationFilter)
-        : listRowsWithout(new int[getClassCount()], destinationFilter);
+        : listRows(memberCounts.toIntArray(), new long[getClassCount()], destinationFilter);
   }
 
-  /** As {@link #listRows}, without some members of each class. */
-  List<EnergyHistogram.Row> listRowsWithout(
-      int[] removedCountByClass, IntPredicate destinationFilter) {
+  /**
+   * As {@link #listRows}, for some members of each class and the sums of their own use. In a
+   * histogram's rows, that is pro rata to capacity.
+   */
+  List<EnergyHistogram.Row> listRows(
+      int[] countByClass, long[] ownUseByClass, IntPredicate destinationFilter) {
     List<EnergyHistogram.Row> rows = new ArrayList<>();
-    if (classByKey.size() > MAX_EXACT_ROW_COUNT) {
-      EnergyHistogram remaining = histogram.createCopy(destinationFilter);
-      for (int i = 1; i < removedCountByClass.length && !remaining.isEmpty(); i++) {
-        if (removedCountByClass[i] > 0 && destinationFilter.test(getDestinationIndex(i))) {
-          describeMember(i).addTo(remaining, -removedCountByClass[i]);
-        }
+    var selected = new EnergyHistogram();
+    long totalWatts = 0;
+    long totalWattHours = 0;
+    for (int i = 1; i < countByClass.length; i++) {
+      if (countByClass[i] == 0 || !destinationFilter.test(getDestinationIndex(i))) {
+        continue;
       }
-      return remaining.listRows(destinationFilter);
+      if (classByKey.size() > MAX_EXACT_ROW_COUNT) {
+        describeMember(i).addTo(selected, countByClass[i]);
+        totalWatts += ownUseByClass[i];
+        totalWattHours += (long) countByClass[i] * capacityWattHours.getInt(i);
+      } else {
+        rows.add(describeMember(i).createRow(i, countByClass[i]).withOwnUse(ownUseByClass[i]));
+      }
     }
-    classByKey
-        .values()
-        .forEach(
-            (int i) -> {
-              int count = memberCounts.getInt(i) - removedCountByClass[i];
-              if (count > 0 && destinationFilter.test(getDestinationIndex(i))) {
-                rows.add(describeMember(i).createRow(i, count));
-              }
-            });
+    for (EnergyHistogram.Row row : selected.listRows(destinationFilter)) {
+      rows.add(
+          row.withOwnUse(
+              Proportions.scaleValue(totalWatts, row.capacityWattHours(), totalWattHours)));
+    }
     return rows;
+  }
+
+  /** Returns about the size of {@link #listRows}. */
+  int estimateRowCount() {
+    return classByKey.size() > MAX_EXACT_ROW_COUNT
+        ? histogram.listRows(_ -> true).size()
+        : classByKey.size();
+  }
+
+  int[] copyMemberCounts() {
+    return memberCounts.toIntArray();
   }
 
   long[][] getMembersByLinkClass() {

@@ -25,6 +25,7 @@ public final class EnergyHistogram {
    * A battery that stands for a part of a bucket, at one charge level.
    *
    * @param groupKey equal for the rows of a region that stand for the same batteries
+   * @param ownUseWatts the sum of its batteries' own use
    * @param tierWatts if restrictions weaken the row, its export and import limit in each of the
    *     {@link LimitTiers} after the first
    */
@@ -35,6 +36,7 @@ public final class EnergyHistogram {
       long reserveWattHours,
       long exportLimitWatts,
       long importLimitWatts,
+      long ownUseWatts,
       long[] tierWatts) {
     private static final long[] NO_WATTS = {};
 
@@ -52,7 +54,20 @@ public final class EnergyHistogram {
           reserveWattHours,
           exportLimitWatts,
           importLimitWatts,
+          /* ownUseWatts= */ 0,
           NO_WATTS);
+    }
+
+    Row withOwnUse(long watts) {
+      return new Row(
+          groupKey,
+          chargeLevel,
+          capacityWattHours,
+          reserveWattHours,
+          exportLimitWatts,
+          importLimitWatts,
+          watts,
+          tierWatts);
     }
 
     long getLimitWatts(int tier, Direction direction) {
@@ -166,26 +181,6 @@ public final class EnergyHistogram {
         : Math.min(
             Proportions.scaleValue(wattHours, maxRate, RATE_UNIT),
             watts - Proportions.scaleValue(capacity - wattHours, minRate, RATE_UNIT));
-  }
-
-  /** Returns a copy of the buckets whose destination passes {@code destinationFilter}. */
-  EnergyHistogram createCopy(IntPredicate destinationFilter) {
-    var copy = new EnergyHistogram();
-    for (Bucket bucket : bucketByKey.values()) {
-      if (destinationFilter.test(bucket.destinationIndex)) {
-        Bucket copied = copy.new Bucket(bucket.key, bucket.destinationIndex);
-        copied.batteryCount = bucket.batteryCount;
-        System.arraycopy(bucket.minRates, 0, copied.minRates, 0, bucket.minRates.length);
-        System.arraycopy(bucket.maxRates, 0, copied.maxRates, 0, bucket.maxRates.length);
-        System.arraycopy(bucket.sums, 0, copied.sums, 0, bucket.sums.length);
-        copy.bucketByKey.put(bucket.key, copied);
-      }
-    }
-    return copy;
-  }
-
-  boolean isEmpty() {
-    return bucketByKey.isEmpty();
   }
 
   /** Returns the bucket of such batteries. It is valid until its last one is removed. */

@@ -26,7 +26,10 @@ public record Flow(
     /** The homes take it, pro rata to the power limits. It is never missing. */
     IMPORTED_BASELINE,
 
-    /** The same, but it is not sure to last, so the other direction gains nothing. */
+    /**
+     * Each row's own homes take it for {@code durationMillis}. It is not sure to last, so the other
+     * direction gains nothing.
+     */
     MEASURED_BASELINE
   }
 

@@ -49,17 +49,20 @@ public record LimitedRegion(Region region, BatteryLimits limits) {
     offsets.andNot(region.getClasses().getMemberOffsets());
     offsets.or(limits.releasedOffsets());
     byte[] states = region.getStates();
+    long offlineWatts = 0;
     for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
       if (states[offset] == RegionAvailability.OFFLINE) {
         boolean isKnown = region.getOwnUse().isKnown(offset);
         homeCount -= isKnown ? 0 : 1;
         offsets.set(offset, includesOffline && isKnown);
+        offlineWatts += includesOffline ? 0 : region.getOwnUse().getWatts(offset);
       }
     }
     return new UncontrolledHomes(
         region.getOwnUse().estimateWatts(offsets, /* defaultWatts= */ 0),
         offsets.cardinality(),
-        homeCount);
+        homeCount,
+        offlineWatts);
   }
 
   /**

@@ -13,7 +13,8 @@ import java.util.function.IntPredicate;
 
 /**
  * A region's rows for a projection, in which the batteries that restrictions weaken have rows of
- * their own, with power limits for each of the {@link LimitTiers}. It is valid until the region
+ * their own, with power limits for each of the {@link LimitTiers}. Each of the {@link OwnUseBins}
+ * has its own rows too. It is valid until the region
  * changes. A <em>column</em> is one direction of one tier.
  */
 public final class LimitedRows {
@@ -28,11 +29,18 @@ public final class LimitedRows {
 
   private final BatteryClasses classes;
   private final BitSet limitedOffsets = new BitSet();
-  private final int[] removedCountByClass;
+  private final OwnUseTable ownUse;
+  private final OwnUseBins bins;
+  private final boolean hasHomes;
+
+  // By bin and class, the batteries that are not weakened.
+  private final int[][] counts;
+  private final long[][] ownUseWatts;
+
   private final Long2ObjectLinkedOpenHashMap<Group> groupByKey =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Batteries with one destination and charge level, and with 0 W in the same columns. */
+  /** Batteries with one destination, charge level and bin, and with 0 W in the same columns. */
   private static final class Group {
     private final int destinationIndex;
     private final int chargeLevel;
@@ -41,6 +49,7 @@ public final class LimitedRows {
     private final long[] maxRates;
     private long capacityWattHours;
     private long reserveWattHours;
+    private long ownUseWatts;
 
     Group(int destinationIndex, int chargeLevel, int columnCount) {
       this.destinationIndex = destinationIndex;
@@ -86,6 +95,7 @@ public final class LimitedRows {
                 Proportions.scaleValue(reserveWattHours, to - from, capacityWattHours),
                 watts[0],
                 watts[1],
+                Proportions.scaleValue(ownUseWatts, to - from, capacityWattHours),
                 Arrays.copyOfRange(watts, 2, watts.length)));
         from = to;
       }
@@ -102,7 +112,12 @@ public final class LimitedRows {
     classes = region.getClasses();
     var tightest = new LimitedRegion(region, tierLimits.getLast());
     int[] offsets = tightest.limits().offsets();
-    removedCountByClass = new int[offsets.length == 0 ? 0 : classes.getClassCount()];
+    ownUse = region.getOwnUse();
+    hasHomes = ownUse.hasNonzeroValue();
+    bins = new OwnUseBins(region, hasHomes ? classes.estimateRowCount() : 0);
+    counts = new int[bins.getBinCount()][classes.getClassCount()];
+    ownUseWatts = new long[bins.getBinCount()][classes.getClassCount()];
+    countMembers();
     int[] watts = new int[2 * tierLimits.size()];
     for (int row = 0; row < offsets.length; row++) {
       int classIndex = classes.getClassIndex(offsets[row]);
@@ -115,20 +130,46 @@ public final class LimitedRows {
           || tightest.limits().exportWatts()[row] < member.exportWatts()
           || tightest.limits().importWatts()[row] < member.importWatts()) {
         limitedOffsets.set(offsets[row]);
-        removedCountByClass[classIndex]++;
-        addBattery(
-            reserveLevel == 0 ? member : deductReserve(member, reserveLevel),
-            tierLimits,
-            row,
-            watts);
+        int bin = addMember(offsets[row], -1);
+        Member weakened = reserveLevel == 0 ? member : deductReserve(member, reserveLevel);
+        addBattery(weakened, bin, tierLimits, row, watts).ownUseWatts +=
+            ownUse.getWatts(offsets[row]);
       }
     }
   }
 
-  /** {@code watts} is a buffer with a value for each column. */
-  private void addBattery(Member member, List<BatteryLimits> tierLimits, int row, int[] watts) {
+  /** Returns the work of the constructor, in steps of about 6 ns. */
+  public long getStepCount() {
+    return (hasHomes ? 2L * classes.countMembers() : 0) + (long) counts.length * counts[0].length;
+  }
+
+  private void countMembers() {
+    if (!hasHomes) {
+      counts[0] = classes.copyMemberCounts();
+      return;
+    }
+    BitSet offsets = classes.getMemberOffsets();
+    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
+      addMember(offset, 1);
+    }
+  }
+
+  /** Adds a battery to its class, or removes it if {@code sign} is -1. Returns its bin. */
+  private int addMember(int offset, int sign) {
+    int watts = ownUse.getWatts(offset);
+    int bin = bins.findBin(watts, classes.getCapacityWattHours(offset));
+    int classIndex = classes.getClassIndex(offset);
+    counts[bin][classIndex] += sign;
+    ownUseWatts[bin][classIndex] += (long) sign * watts;
+    return bin;
+  }
+
+  /** {@code watts} is a buffer with a value for each column. Returns the battery's group. */
+  private Group addBattery(
+      Member member, int bin, List<BatteryLimits> tierLimits, int row, int[] watts) {
     long key =
-        (long) member.destinationIndex() * RegionAvailability.CHARGE_LEVEL_COUNT
+        ((long) member.destinationIndex() * OwnUseBins.MAX_BIN_COUNT + bin)
+                * RegionAvailability.CHARGE_LEVEL_COUNT
             + member.chargeLevel();
     for (int column = 0; column < watts.length; column++) {
       BatteryLimits limits = tierLimits.get(column / 2);
@@ -146,15 +187,18 @@ public final class LimitedRows {
       groupByKey.put(key, group);
     }
     group.addBattery(member, watts);
+    return group;
   }
 
   /** See {@link BatteryClasses#listRows}. */
   public List<Row> listRows(IntPredicate destinationFilter) {
-    if (limitedOffsets.isEmpty()) {
+    if (limitedOffsets.isEmpty() && !hasHomes) {
       return classes.listRows(destinationFilter);
     }
-    List<Row> rows =
-        new ArrayList<>(classes.listRowsWithout(removedCountByClass, destinationFilter));
+    List<Row> rows = new ArrayList<>();
+    for (int bin = 0; bin < counts.length; bin++) {
+      rows.addAll(classes.listRows(counts[bin], ownUseWatts[bin], destinationFilter));
+    }
     for (Group group : groupByKey.values()) {
       if (destinationFilter.test(group.destinationIndex)) {
         group.addRows(rows);

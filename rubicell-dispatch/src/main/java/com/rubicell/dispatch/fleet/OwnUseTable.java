@@ -134,6 +134,10 @@ public final class OwnUseTable {
     return knownCount == 0 ? 0 : (2 * exportWatts - totalWatts) / knownCount;
   }
 
+  public boolean hasNonzeroValue() {
+    return exportWatts != 0 || totalWatts != 0;
+  }
+
   public long getVersion() {
     return version;
   }

@@ -6,8 +6,9 @@ package com.rubicell.dispatch.fleet;
  *
  * @param ownUseWatts the sum of their known own use
  * @param homeCount all the region's batteries that are connected or have a known own use
+ * @param offlineWatts the sum of the last own use of the offline batteries that it leaves out
  */
-public record UncontrolledHomes(long ownUseWatts, int count, int homeCount) {
+public record UncontrolledHomes(long ownUseWatts, int count, int homeCount, long offlineWatts) {
   /** Returns their part of a power that all the region's homes are assumed to share equally. */
   public long computeShareWatts(long watts) {
     return count == 0

@@ -32,10 +32,14 @@ public final class UsableEnergy {
   /** By column, the sum of the limits before each row. */
   private final long[][] cumulativeWatts;
 
+  /** By direction and row, what the homes take between spans without an imported baseline. */
+  private final long[][] homeWatts;
+
   private final WaterFilling filling = new WaterFilling();
 
   private UsableEnergy(
-      long[][] limitWatts, long[][] cumulativeWatts, long[] levelJoules, long[][] joules) {
+      long[][] limitWatts, long[][] cumulativeWatts, long[][] homeWatts, long[] levelJoules, long[][] joules) {
+    this.homeWatts = homeWatts;
     this.levelJoules = levelJoules;
     this.cumulativeWatts = cumulativeWatts;
     this.limitWatts = limitWatts;
@@ -49,6 +53,7 @@ public final class UsableEnergy {
         new UsableEnergy(
             new long[2 * tierCount][rows.size()],
             new long[2 * tierCount][rows.size() + 1],
+            new long[2][rows.size()],
             new long[rows.size()],
             new long[2][rows.size()]);
     long reserveWattHours = 0;
@@ -89,6 +94,37 @@ public final class UsableEnergy {
     return energy;
   }
 
+  /**
+   * Call it once, before any copy. The first {@code presentCount} rows make up the region's measured
+   * baseline. They share its difference from their own use pro rata to capacity, in the direction in
+   * which that takes more from them.
+   */
+  public void assignHomes(List<Row> rows, int presentCount, long measuredWatts) {
+    long differenceWatts = measuredWatts;
+    long totalWattHours = 0;
+    for (Row row : rows.subList(0, presentCount)) {
+      differenceWatts -= row.ownUseWatts();
+      totalWattHours += row.capacityWattHours();
+    }
+    for (int i = 0; i < rows.size(); i++) {
+      long ownWatts = rows.get(i).ownUseWatts();
+      long addedWatts =
+          i < presentCount
+              ? Proportions.scaleValue(
+                  differenceWatts, rows.get(i).capacityWattHours(), totalWattHours)
+              : 0;
+      for (Direction direction : Direction.values()) {
+        homeWatts[direction.ordinal()][i] =
+            Math.max(
+                direction.getMagnitude(ownWatts), direction.getMagnitude(ownWatts + addedWatts));
+      }
+    }
+  }
+
+  public long sumHomeWatts(Direction direction) {
+    return Proportions.sumValues(homeWatts[direction.ordinal()]);
+  }
+
   /** A battery stops on reaching the last level, and may be about to leave its present one. */
   public static long computeJoules(Direction direction, int chargeLevel, long capacityWattHours) {
     return ((direction == Direction.EXPORT ? chargeLevel : LAST_LEVEL - chargeLevel) - 1)
@@ -111,6 +147,7 @@ public final class UsableEnergy {
         new UsableEnergy(
             limitWatts,
             cumulativeWatts,
+            homeWatts,
             levelJoules,
             new long[][] {joules[0].clone(), joules[1].clone()});
     System.arraycopy(lostJoules, 0, copy.lostJoules, 0, lostJoules.length);
@@ -122,7 +159,7 @@ public final class UsableEnergy {
         - cumulativeWatts[rows.getColumn(direction)][rows.first()];
   }
 
-  int getRowCount() {
+  public int getRowCount() {
     return lostJoules.length;
   }
 
@@ -220,11 +257,11 @@ public final class UsableEnergy {
   }
 
   /**
-   * Returns what each row's power limit allows it to give to {@code flow} or, for a baseline, its
-   * part pro rata to those limits.
+   * Returns what each row's power limit allows it to give to {@code flow} or, for a baseline, what
+   * its homes take.
    */
   long[] listLimitJoules(Flow flow) {
-    if (!flow.isBaseline()) {
+    if (flow.kind() != Flow.Kind.IMPORTED_BASELINE) {
       return listLimitJoules(flow, flow.durationMillis());
     }
     long[] watts = getLimitWatts(flow);
@@ -237,7 +274,10 @@ public final class UsableEnergy {
   }
 
   private long[] listLimitJoules(Flow flow, long millis) {
-    long[] watts = getLimitWatts(flow);
+    long[] watts =
+        flow.kind() == Flow.Kind.MEASURED_BASELINE
+            ? homeWatts[flow.direction().ordinal()]
+            : getLimitWatts(flow);
     long[] limits = new long[watts.length];
     long seconds = millis / 1000;
     long remainderMillis = millis % 1000;

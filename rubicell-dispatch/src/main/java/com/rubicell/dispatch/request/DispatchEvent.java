@@ -186,7 +186,10 @@ public sealed interface DispatchEvent
     }
   }
 
-  /** The bookings at risk that the outcome of the id {@code causeId} has deferred. */
+  /**
+   * The bookings at risk that the outcome of the id {@code causeId} has deferred or, if that is "",
+   * that no request has caused.
+   */
   @Since(6)
   record BookingsAtRisk(String causeId, ScheduleChange change) implements DispatchEvent {
     @Override

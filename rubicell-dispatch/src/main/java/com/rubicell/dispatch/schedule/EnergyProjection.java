@@ -133,6 +133,7 @@ public final class EnergyProjection {
     }
     arrivingEnd = rows.size();
     presentEnergy = UsableEnergy.createFromRows(rows, tiers.limits().size(), overrun);
+    presentEnergy.assignHomes(rows, stayingEnd, rowBaseline.measuredWatts());
     rowsBySource.forEach(
         (sourceIndex, sourceRows) ->
             deductAnySplit(
@@ -140,6 +141,7 @@ public final class EnergyProjection {
     stepCount =
         600
             + 20L * arrivingEnd
+            + limitedRows.getStepCount()
             + 3L * tiers.limits().size() * tiers.limits().getLast().offsets().length;
   }
 
@@ -236,9 +238,9 @@ public final class EnergyProjection {
     return 0;
   }
 
-  /** The flow before the candidate is left out, because a later start would lengthen a baseline. */
+  /** Two flows before the candidate are left out: a later start would lengthen a baseline. */
   EnergyPlan planPrefix(List<Flow> flows) {
-    List<Flow> prefix = flows.subList(0, Math.max(0, findCandidate(flows) - 1));
+    List<Flow> prefix = flows.subList(0, Math.max(0, findCandidate(flows) - 2));
     prefixPlan =
         prefixPlan != null && prefixPlan.isPrefixOf(prefix)
             ? prefixPlan.extend(prefix)
@@ -273,7 +275,9 @@ public final class EnergyProjection {
         && flows.get(flowIndex).levelIndex() == flows.getFirst().levelIndex()
         && EnergyPlan.reverses(flows)
         && countPlan(EnergyPlan.createBounded(presentEnergy, flows, 0)).hasShortage()) {
-      var plan = EnergyPlan.createBounded(addMargins(estimate), flows, MAX_RESPLIT_STEP_COUNT);
+      UsableEnergy energy = presentEnergy.createCopy();
+      addMargins(estimate, energy);
+      var plan = EnergyPlan.createBounded(energy, flows, MAX_RESPLIT_STEP_COUNT);
       if (plan.getStepCount() + plan.estimateOptimizationSteps() <= MAX_RESPLIT_STEP_COUNT) {
         plan = improvePlan(plan);
       }
@@ -289,8 +293,13 @@ public final class EnergyProjection {
     return limitedRows.getGroupKey(offset);
   }
 
+  /** Counts the energy within each battery's charge level too. Call it before any plan. */
+  public void applyMargins(ChargeEstimate estimate) {
+    addMargins(estimate, presentEnergy);
+  }
+
   /** Divides the margins of each group's batteries among its rows, pro rata to their capacities. */
-  private UsableEnergy addMargins(ChargeEstimate estimate) {
+  private void addMargins(ChargeEstimate estimate, UsableEnergy energy) {
     // The margin in each direction, and the capacity.
     Long2ObjectOpenHashMap<long[]> sumsByGroup = new Long2ObjectOpenHashMap<>();
     for (int offset = 0; offset < region.getOffsetCount(); offset++) {
@@ -302,7 +311,6 @@ public final class EnergyProjection {
         sums[2] += wattHours;
       }
     }
-    UsableEnergy energy = presentEnergy.createCopy();
     for (int row = 0; row < stayingEnd; row++) {
       long[] sums = sumsByGroup.get(rows.get(row).groupKey());
       for (Direction direction : Direction.values()) {
@@ -314,7 +322,6 @@ public final class EnergyProjection {
         energy.ignoreSmallDeficit(direction, row);
       }
     }
-    return energy;
   }
 
   /** Deducts the most that the levels of a region can take from each of {@code rows}. */
@@ -411,7 +418,8 @@ public final class EnergyProjection {
   }
 
   private Level deductUncontrolledOutput(Level level) {
-    if (level.isCandidate() || homesByTier.getLast().count() == 0) {
+    if (level.isCandidate()
+        || (homesByTier.getLast().count() == 0 && homesByTier.getLast().offlineWatts() == 0)) {
       return level;
     }
     return new Level(

@@ -67,20 +67,31 @@ final class FlowList {
     long fromMillis = span.startMillis();
     for (Profile segment : baseline.importedSegments()) {
       if (segment.getEndMillis() > fromMillis && segment.startMillis() < span.endMillis()) {
-        addMeasurement(baseline.measuredWatts(), segment.startMillis() - fromMillis);
+        addMeasurement(segment.startMillis() - fromMillis);
         addProfile(Flow.Kind.IMPORTED_BASELINE, segment, fromMillis, span.endMillis());
         fromMillis = segment.getEndMillis();
       }
     }
-    addMeasurement(baseline.measuredWatts(), span.endMillis() - fromMillis);
+    addMeasurement(span.endMillis() - fromMillis);
     finishFlow();
   }
 
-  private void addMeasurement(long watts, long millis) {
-    if (millis > 0) {
-      addRamp(
-          Flow.Kind.MEASURED_BASELINE,
-          new Ramp(Long.signum(watts), Math.abs(watts), Math.abs(watts), millis));
+  /** Some homes may use their batteries while others charge them. */
+  private void addMeasurement(long millis) {
+    for (Direction direction : Direction.values()) {
+      long watts = millis > 0 ? energy.sumHomeWatts(direction) : 0;
+      if (watts > 0) {
+        finishFlow();
+        flows.add(
+            new Flow(
+                Flow.Kind.MEASURED_BASELINE,
+                levelIndex,
+                direction,
+                Proportions.scaleValue(watts, millis, 1000),
+                /* excessJoules= */ 0,
+                millis,
+                new Flow.Rows(0, energy.getRowCount())));
+      }
     }
   }
 

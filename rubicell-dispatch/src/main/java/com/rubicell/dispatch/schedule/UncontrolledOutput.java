@@ -10,8 +10,11 @@ import java.util.Arrays;
  * Converts between a region's level and the power of its controlled batteries, during a span in
  * which its {@link UncontrolledHomes} output {@code watts}. That output may end, so a level beyond
  * it in the same direction must come from the batteries alone.
+ *
+ * @param offlineWatts the last output of the offline batteries. They may be switched off, so it
+ *     only counts against a level
  */
-public record UncontrolledOutput(long watts) {
+public record UncontrolledOutput(long watts, long offlineWatts) {
   /** An imported baseline changes the homes' own use by their share of its difference. */
   public static UncontrolledOutput estimateOutput(
       UncontrolledHomes homes, RegionBaseline baseline, Span span) {
@@ -19,7 +22,7 @@ public record UncontrolledOutput(long watts) {
         homes.count() == 0 || span.isEmpty()
             ? 0
             : baseline.computeMeanWatts(span) - baseline.measuredWatts();
-    return new UncontrolledOutput(homes.ownUseWatts() + homes.computeShareWatts(changeWatts));
+    return new UncontrolledOutput(homes.ownUseWatts() + homes.computeShareWatts(changeWatts), homes.offlineWatts());
   }
 
   /**
@@ -28,9 +31,16 @@ public record UncontrolledOutput(long watts) {
    */
   public long computeBoundWatts(Direction direction, long batteryWatts) {
     long helpingWatts = direction.getSign() * watts;
-    return helpingWatts <= 0 || batteryWatts <= 0
-        ? batteryWatts + helpingWatts
-        : Math.max(batteryWatts, helpingWatts);
+    long remainingWatts =
+        batteryWatts - Math.clamp(batteryWatts, 0, direction.getMagnitude(-offlineWatts));
+    return helpingWatts <= 0 || remainingWatts <= 0
+        ? remainingWatts + helpingWatts
+        : Math.max(remainingWatts, helpingWatts);
+  }
+
+  /** Returns the most that the batteries must add to a level in {@code direction}. */
+  public long computeOpposedWatts(Direction direction) {
+    return direction.getMagnitude(-watts) + direction.getMagnitude(-offlineWatts);
   }
 
   /** Returns the levels of a region whose batteries can hold {@code batteryRange}. */
@@ -44,7 +54,7 @@ public record UncontrolledOutput(long watts) {
 
   /** Returns what the batteries must deliver for {@code level}. A cease needs nothing. */
   public Profile computeBatteryProfile(Profile level) {
-    if (watts == 0 || level.isStop()) {
+    if ((watts == 0 && offlineWatts == 0) || level.isStop()) {
       return level;
     }
     return new Profile(
@@ -52,6 +62,7 @@ public record UncontrolledOutput(long watts) {
         level.offsetsMillis(),
         Arrays.stream(level.watts())
             .map(value -> Long.signum(value - watts) == Long.signum(watts) ? value : value - watts)
+            .map(value -> Long.signum(value) == -Long.signum(offlineWatts) ? value - offlineWatts : value)
             .toArray());
   }
 }

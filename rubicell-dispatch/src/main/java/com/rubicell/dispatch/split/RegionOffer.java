@@ -53,7 +53,7 @@ public record RegionOffer(EnergyProjection projection, Span span) {
    */
   long computeWatts(Direction direction, long fullPowerMillis, long sufficientWatts) {
     UncontrolledOutput output = estimateUncontrolledOutput();
-    long opposedWatts = direction.getOpposite().getMagnitude(output.watts());
+    long opposedWatts = output.computeOpposedWatts(direction);
     return output.computeBoundWatts(
         direction,
         createSearch(direction, fullPowerMillis).computeMaxWatts(sufficientWatts + opposedWatts));

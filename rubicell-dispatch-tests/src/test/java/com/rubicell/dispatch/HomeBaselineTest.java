@@ -3,7 +3,6 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
@@ -19,7 +18,6 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
-import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

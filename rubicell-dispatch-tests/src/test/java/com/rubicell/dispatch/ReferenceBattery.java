@@ -2,7 +2,9 @@ package com.rubicell.dispatch;
 
 import com.rubicell.model.dispatch.BatteryRating;
 
-/** A battery and its home, whose energy is stepped through time. It shares no code with the leader. */
+/**
+ * A battery and its home, whose energy is stepped through time. It shares no code with the leader.
+ */
 final class ReferenceBattery {
   private static final double CHARGE_EFFICIENCY = 0.9;
 
@@ -56,7 +58,8 @@ final class ReferenceBattery {
     if (isOffline && !isHeld) {
       return inverter.homeWatts;
     }
-    int watts = limitWatts(isHeld ? inverter.state.getPowerWatts(uptimeMillis) : inverter.homeWatts);
+    int watts =
+        limitWatts(isHeld ? inverter.state.getPowerWatts(uptimeMillis) : inverter.homeWatts);
     joules -= watts > 0 ? watts : CHARGE_EFFICIENCY * watts;
     inverter.chargeWattHours = reserveWattHours + (int) (joules / 3600);
     return watts;
@@ -69,15 +72,15 @@ final class ReferenceBattery {
    */
   double computeBookableWatts(int sign, int idleSeconds, int seconds) {
     double levelJoules = getCapacityJoules() / 16;
-    int level = 
-        16 * (inverter.chargeWattHours - reserveWattHours) / (rating.capacityWattHours() - reserveWattHours);
+    int level =
+        16
+            * (inverter.chargeWattHours - reserveWattHours)
+            / (rating.capacityWattHours() - reserveWattHours);
     double usableJoules =
         (sign > 0 ? level - 1 : 14 - level) * levelJoules
             - (double) Math.max(0, sign * inverter.homeWatts) * idleSeconds;
     return Math.clamp(
-        usableJoules / seconds,
-        0,
-        sign > 0 ? rating.maxDischargeWatts() : rating.maxChargeWatts());
+        usableJoules / seconds, 0, sign > 0 ? rating.maxDischargeWatts() : rating.maxChargeWatts());
   }
 
   /** An inverter delivers nothing below 100 W, at its reserve or when it is full. */

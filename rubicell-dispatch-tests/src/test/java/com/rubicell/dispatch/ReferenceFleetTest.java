@@ -145,7 +145,8 @@ class ReferenceFleetTest {
       int startSecond = second + random.nextInt(2) * random.nextInt(900);
       int endSecond = startSecond + random.nextInt(60, 1_200);
       ReferenceBattery battery = members.get(random.nextInt(members.size()));
-      changes.add(change + " " + battery.batteryId + " at " + List.of(second, startSecond, endSecond));
+      changes.add(
+          change + " " + battery.batteryId + " at " + List.of(second, startSecond, endSecond));
       switch (change) {
         case OFFLINE -> {
           battery.disconnect();

@@ -9,7 +9,6 @@ import com.rubicell.dispatch.request.DispatchReply.Outcome;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RefusalReason;
-import com.rubicell.testkit.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The {@code available_w} in the refusal of a ramp over two regions. */

@@ -1,8 +1,6 @@
 package com.rubicell.dispatch;
 
-import java.util.Locale;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.rubicell.dispatch.request.DispatchReply;
@@ -10,8 +8,8 @@ import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions;
 import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions.Filter;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.model.dispatch.FleetImportPart;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

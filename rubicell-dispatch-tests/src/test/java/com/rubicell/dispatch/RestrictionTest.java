@@ -23,7 +23,6 @@ import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.model.dispatch.RestrictionEnd;
 import com.rubicell.model.dispatch.RestrictionParts;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

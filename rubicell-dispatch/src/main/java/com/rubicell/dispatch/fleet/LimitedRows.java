@@ -14,8 +14,8 @@ import java.util.function.IntPredicate;
 /**
  * A region's rows for a projection, in which the batteries that restrictions weaken have rows of
  * their own, with power limits for each of the {@link LimitTiers}. Each of the {@link OwnUseBins}
- * has its own rows too. It is valid until the region
- * changes. A <em>column</em> is one direction of one tier.
+ * has its own rows too. It is valid until the region changes. A <em>column</em> is one direction of
+ * one tier.
  */
 public final class LimitedRows {
   /** The {@link Row#groupKey} of every weakened battery. No other is this low. */

@@ -38,7 +38,11 @@ public final class UsableEnergy {
   private final WaterFilling filling = new WaterFilling();
 
   private UsableEnergy(
-      long[][] limitWatts, long[][] cumulativeWatts, long[][] homeWatts, long[] levelJoules, long[][] joules) {
+      long[][] limitWatts,
+      long[][] cumulativeWatts,
+      long[][] homeWatts,
+      long[] levelJoules,
+      long[][] joules) {
     this.homeWatts = homeWatts;
     this.levelJoules = levelJoules;
     this.cumulativeWatts = cumulativeWatts;
@@ -95,9 +99,9 @@ public final class UsableEnergy {
   }
 
   /**
-   * Call it once, before any copy. The first {@code presentCount} rows make up the region's measured
-   * baseline. They share its difference from their own use pro rata to capacity, in the direction in
-   * which that takes more from them.
+   * Call it once, before any copy. The first {@code presentCount} rows make up the region's
+   * measured baseline. They share its difference from their own use pro rata to capacity, in the
+   * direction in which that takes more from them.
    */
   public void assignHomes(List<Row> rows, int presentCount, long measuredWatts) {
     long differenceWatts = measuredWatts;

@@ -1,15 +1,15 @@
 package com.rubicell.dispatch.restriction;
 
-import com.rubicell.dispatch.request.DispatchReply;
-import java.util.Locale;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.ListRestrictions;
 import com.rubicell.dispatch.request.RestrictionPage;
 import com.rubicell.dispatch.request.RestrictionSummary;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;

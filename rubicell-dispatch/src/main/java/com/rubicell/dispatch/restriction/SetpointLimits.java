@@ -22,8 +22,8 @@ public final class SetpointLimits {
 
   /**
    * If the level needs no more power than a restriction leaves, setpoints are extended past its
-   * start this long before their end.
-   * That covers a default lease, so no shorter outage stops the other batteries.
+   * start this long before their end. That covers a default lease, so no shorter outage stops the
+   * other batteries.
    */
   private static final long EARLY_EXTENSION_MILLIS = 16_000;
 
@@ -93,8 +93,7 @@ public final class SetpointLimits {
     for (Direction direction : Direction.values()) {
       long watts = level.computePeakWatts(direction) + direction.getMagnitude(-homeWatts);
       if (watts > 0
-          && watts
-              > region.computeCapacity(direction, MIN_AMPLE_DURATION_MILLIS).totalWatts()) {
+          && watts > region.computeCapacity(direction, MIN_AMPLE_DURATION_MILLIS).totalWatts()) {
         return false;
       }
     }

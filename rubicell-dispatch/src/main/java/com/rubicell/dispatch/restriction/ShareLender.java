@@ -1,9 +1,9 @@
 package com.rubicell.dispatch.restriction;
 
-import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.fleet.BatteryLimits;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.restriction.RegionRestrictions.Zone;
 import com.rubicell.model.dispatch.Span;
@@ -122,7 +122,8 @@ final class ShareLender {
     boolean admitsLoans = log.admitsRecurringEntries();
     List<Span> windows =
         Arrays.stream(Direction.values())
-            .map(each -> SharePlanner.findWindow(state.getSchedule(), regionIndex, each, timeMillis))
+            .map(
+                each -> SharePlanner.findWindow(state.getSchedule(), regionIndex, each, timeMillis))
             .toList();
     List<Zone> dueZones = new ArrayList<>();
     for (Zone zone : restrictions.listLimitedZones(timeMillis)) {

@@ -69,7 +69,11 @@ final class SharePlanner {
     for (Direction direction : Direction.values()) {
       columnsByDirection.put(
           direction,
-          copyColumns(limited, offsets, direction, findWindow(state.getSchedule(), regionIndex, direction, timeMillis)));
+          copyColumns(
+              limited,
+              offsets,
+              direction,
+              findWindow(state.getSchedule(), regionIndex, direction, timeMillis)));
     }
   }
 
@@ -89,10 +93,10 @@ final class SharePlanner {
   }
 
   /**
-   * Returns the times whose limits the shares must suit. Only setpoints protect their shares, so the
-   * look-ahead stops at the first power that has none. A booking needs the shares of the tightest
-   * limit during its span, and the rest of a running level those of the limit that follows its
-   * setpoints. A limit that ends before the region's next power needs none.
+   * Returns the times whose limits the shares must suit. Only setpoints protect their shares, so
+   * the look-ahead stops at the first power that has none. A booking needs the shares of the
+   * tightest limit during its span, and the rest of a running level those of the limit that follows
+   * its setpoints. A limit that ends before the region's next power needs none.
    */
   static Span findWindow(Schedule schedule, int regionIndex, Direction direction, long timeMillis) {
     long maxMillis = timeMillis + LOOK_AHEAD_MILLIS;
@@ -117,7 +121,8 @@ final class SharePlanner {
     }
     horizonMillis = Math.clamp(horizonMillis, timeMillis, maxMillis);
     return new Span(
-        startMillis > horizonMillis ? timeMillis : Math.max(timeMillis, startMillis), horizonMillis);
+        startMillis > horizonMillis ? timeMillis : Math.max(timeMillis, startMillis),
+        horizonMillis);
   }
 
   /**
@@ -210,7 +215,8 @@ final class SharePlanner {
                     && stored.getLimitWatts(direction) != BatteryLimits.UNLIMITED)
         .min(
             Comparator.comparingLong(
-                    (StoredRestriction stored) -> Math.max(stored.startMillis(), window.endMillis()))
+                    (StoredRestriction stored) ->
+                        Math.max(stored.startMillis(), window.endMillis()))
                 .thenComparing(stored -> stored.endMillis() <= window.startMillis())
                 .thenComparingInt(stored -> stored.getLimitWatts(direction)));
   }

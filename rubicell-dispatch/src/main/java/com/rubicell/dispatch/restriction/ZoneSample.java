@@ -1,10 +1,10 @@
 package com.rubicell.dispatch.restriction;
 
-import java.util.List;
 import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.restriction.RegionRestrictions.Zone;
 import com.rubicell.model.dispatch.RegionAvailability;
+import java.util.List;
 
 /**
  * What a zone was like when its shares were last examined. A comparison with it costs a small part
@@ -13,14 +13,16 @@ import com.rubicell.model.dispatch.RegionAvailability;
  * @param targetWatts by direction, the limit that the shares had to suit
  * @param conditions by battery, its power limits and in which directions it can run
  */
-record ZoneSample(Zone zone, BatteryLimits limits, List<Integer> targetWatts, long timeMillis, int[] conditions) {
+record ZoneSample(
+    Zone zone, BatteryLimits limits, List<Integer> targetWatts, long timeMillis, int[] conditions) {
   /** Charge levels change slowly. */
   private static final long MAX_AGE_MILLIS = 60_000;
 
   /** Fewer batteries than this part of a zone cannot make new shares worth an entry. */
   private static final int MIN_CHANGE_DIVISOR = 200;
 
-  static ZoneSample createSample(Zone zone, Region region, BatteryLimits limits, List<Integer> targetWatts, long timeMillis) {
+  static ZoneSample createSample(
+      Zone zone, Region region, BatteryLimits limits, List<Integer> targetWatts, long timeMillis) {
     int[] conditions = new int[zone.offsets().length];
     for (int i = 0; i < conditions.length; i++) {
       conditions[i] = describeBattery(region, zone.offsets()[i]);
@@ -28,7 +30,12 @@ record ZoneSample(Zone zone, BatteryLimits limits, List<Integer> targetWatts, lo
     return new ZoneSample(zone, limits, targetWatts, timeMillis, conditions);
   }
 
-  boolean isOutdated(Zone newZone, Region region, BatteryLimits newLimits, List<Integer> newTargetWatts, long newTimeMillis) {
+  boolean isOutdated(
+      Zone newZone,
+      Region region,
+      BatteryLimits newLimits,
+      List<Integer> newTargetWatts,
+      long newTimeMillis) {
     if (!newZone.equals(zone)
         || !newLimits.equals(limits)
         || !newTargetWatts.equals(targetWatts)

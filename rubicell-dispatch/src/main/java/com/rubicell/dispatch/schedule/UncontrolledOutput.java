@@ -22,7 +22,8 @@ public record UncontrolledOutput(long watts, long offlineWatts) {
         homes.count() == 0 || span.isEmpty()
             ? 0
             : baseline.computeMeanWatts(span) - baseline.measuredWatts();
-    return new UncontrolledOutput(homes.ownUseWatts() + homes.computeShareWatts(changeWatts), homes.offlineWatts());
+    return new UncontrolledOutput(
+        homes.ownUseWatts() + homes.computeShareWatts(changeWatts), homes.offlineWatts());
   }
 
   /**
@@ -62,7 +63,9 @@ public record UncontrolledOutput(long watts, long offlineWatts) {
         level.offsetsMillis(),
         Arrays.stream(level.watts())
             .map(value -> Long.signum(value - watts) == Long.signum(watts) ? value : value - watts)
-            .map(value -> Long.signum(value) == -Long.signum(offlineWatts) ? value - offlineWatts : value)
+            .map(
+                value ->
+                    Long.signum(value) == -Long.signum(offlineWatts) ? value - offlineWatts : value)
             .toArray());
   }
 }

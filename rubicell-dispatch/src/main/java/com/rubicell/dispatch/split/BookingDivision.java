@@ -1,7 +1,7 @@
 package com.rubicell.dispatch.split;
 
-import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Direction;
+import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.PowerRange;

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch.split;
 
-import com.rubicell.model.dispatch.ProfilePoints;
-import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.fleet.Direction;
@@ -10,12 +8,14 @@ import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.query.ProjectionJob;
 import com.rubicell.dispatch.schedule.EnergyProjection;
 import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
+import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RestrictionGuarantee;
 import com.rubicell.model.dispatch.SpanInstruction;
 import java.util.ArrayList;
@@ -124,7 +124,10 @@ public final class BookingMonitor {
           state
               .getCharges()
               .computeEstimate(
-                  regionIndex, region, state.getSchedule().findAssignment(regionIndex), timeMillis));
+                  regionIndex,
+                  region,
+                  state.getSchedule().findAssignment(regionIndex),
+                  timeMillis));
       planner.addSteps(region.getOffsetCount());
     }
     return () ->
@@ -140,9 +143,7 @@ public final class BookingMonitor {
     nextCheckMillis =
         Math.max(nextCheckMillis, timeMillis + stepCount / STEPS_PER_PAUSE_MILLISECOND);
     List<EnergyDeficit> deficits =
-        results.stream()
-            .flatMap(result -> listNewDeficits(result, timeMillis).stream())
-            .toList();
+        results.stream().flatMap(result -> listNewDeficits(result, timeMillis).stream()).toList();
     if (!deficits.isEmpty() && log.canUseReserve()) {
       lastEntryIndex =
           log.appendEntry(

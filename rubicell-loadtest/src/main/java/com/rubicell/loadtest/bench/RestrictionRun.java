@@ -12,7 +12,6 @@ import com.rubicell.loadtest.history.HistoryClock;
 import com.rubicell.loadtest.history.RestrictionHistory;
 import com.rubicell.loadtest.workload.ScheduledRestriction;
 import com.rubicell.model.csv.RestrictionCsv;
-import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.security.AccessRole;
@@ -90,7 +89,8 @@ final class RestrictionRun {
         Polling.waitForValue(
             "the addition of restrictions",
             () -> {
-              ApiResponse answer = client.send("POST", "/v1/restrictions/import", "text/csv", content);
+              ApiResponse answer =
+                  client.send("POST", "/v1/restrictions/import", "text/csv", content);
               return Optional.of(answer.status() == 422 ? answer : answer.requireSuccess());
             });
     answerNanos.add(HistoryClock.getEpochNanos() - sentNanos);

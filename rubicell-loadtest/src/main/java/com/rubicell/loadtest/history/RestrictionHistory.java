@@ -13,7 +13,10 @@ import java.util.Map;
  * @param refusalById the detail of the final refusal of each other one's request
  * @param answerNanos how long each request took
  */
-public record RestrictionHistory(Map<String, Long> guaranteedMillisById, Map<String, String> refusalById, List<Long> answerNanos) {
+public record RestrictionHistory(
+    Map<String, Long> guaranteedMillisById,
+    Map<String, String> refusalById,
+    List<Long> answerNanos) {
   private static final String FILE_NAME = "restriction-history.json";
 
   public static RestrictionHistory read(Path historyDirectory) throws IOException {

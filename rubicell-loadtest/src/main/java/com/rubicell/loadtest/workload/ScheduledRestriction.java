@@ -83,9 +83,10 @@ public record ScheduledRestriction(long offsetMillis, Restriction restriction) {
         row.hasValue("start_delay_ms") ? row.getInt("start_delay_ms", 0, Integer.MAX_VALUE) : 0;
     return new ScheduledRestriction(
         row.getInt("offset_ms"),
-        RestrictionCsv.requirePlausibleUnits(RestrictionCsv.parseRow(
-            row,
-            Optional.of(delayMillis),
-            delayMillis + 1000L * row.getInt("duration_s", 1, Integer.MAX_VALUE))));
+        RestrictionCsv.requirePlausibleUnits(
+            RestrictionCsv.parseRow(
+                row,
+                Optional.of(delayMillis),
+                delayMillis + 1000L * row.getInt("duration_s", 1, Integer.MAX_VALUE))));
   }
 }

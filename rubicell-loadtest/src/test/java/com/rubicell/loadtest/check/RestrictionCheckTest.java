@@ -101,7 +101,8 @@ final class RestrictionCheckTest {
     WorkloadDirectory.writeWorkload(workload, directory.resolve("copy"));
     assertEquals(workload, WorkloadDirectory.readWorkload(directory.resolve("copy")));
     long guaranteedMillis = HistoryClock.toEpochNanos(toNanos(10)) / 1_000_000;
-    new RestrictionHistory(Map.of("limit", guaranteedMillis, "away", guaranteedMillis), refusalById, List.of(1L))
+    new RestrictionHistory(
+            Map.of("limit", guaranteedMillis, "away", guaranteedMillis), refusalById, List.of(1L))
         .write(directory);
     try (var writer =
         new BatteryHistoryWriter(directory.resolve("0" + BatteryHistoryWriter.FILE_SUFFIX))) {

@@ -1,20 +1,20 @@
 package com.rubicell.model.csv;
 
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.Restriction;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The file format of restrictions. */
 public final class RestrictionCsv {
@@ -100,24 +100,25 @@ public final class RestrictionCsv {
       UnaryOperator<Restriction> validator) {
     Set<String> ids = new HashSet<>();
     return CsvReader.parse(
-            sourceName,
-            content,
-            REQUIRED_COLUMNS,
-            row -> {
-              String id = row.getIdentifier(ID_COLUMN);
-              if (!ids.add(id)) {
-                throw row.createError(ID_COLUMN, "must be unique");
-              }
-              if (errorById.containsKey(id)) {
-                throw new IllegalArgumentException(id + ": " + errorById.get(id));
-              }
-              return validator.apply(parseRow(
+        sourceName,
+        content,
+        REQUIRED_COLUMNS,
+        row -> {
+          String id = row.getIdentifier(ID_COLUMN);
+          if (!ids.add(id)) {
+            throw row.createError(ID_COLUMN, "must be unique");
+          }
+          if (errorById.containsKey(id)) {
+            throw new IllegalArgumentException(id + ": " + errorById.get(id));
+          }
+          return validator.apply(
+              parseRow(
                   row,
                   row.hasValue("start_at")
                       ? Optional.of(parseMillis(row, "start_at"))
                       : Optional.empty(),
                   parseMillis(row, "end_at")));
-            });
+        });
   }
 
   /** Throws a {@link CsvException} if a valid file has numbers under another name for a limit. */

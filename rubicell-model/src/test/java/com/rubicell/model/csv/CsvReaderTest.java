@@ -2,13 +2,11 @@ package com.rubicell.model.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Restriction;
-import com.rubicell.testkit.KnownIssue;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;

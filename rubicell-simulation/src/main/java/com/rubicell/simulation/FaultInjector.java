@@ -16,16 +16,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Injects the faults of one run. Each seed enables its own subset of the kinds and its own rate, so
@@ -83,7 +82,7 @@ final class FaultInjector {
   private final List<Partition> partitions = new ArrayList<>();
   private final Map<Integer, ReplicaNode> damagedReplicaByJournal = new HashMap<>();
   private final Map<Integer, ReplicaNode> wrongClockByJournal = new HashMap<>();
-  private @Nullable SimulatedNode firstWrongClock;
+  private final Set<SimulatedNode> wrongClockNodes = new LinkedHashSet<>();
   private double targetedFaultProbability;
   private final Duration normalDiskLatency;
   private final SimulatedOperator operator;
@@ -327,17 +326,23 @@ final class FaultInjector {
 
   /**
    * Three voters outvote one wrong clock whatever the other hosts say. Two leave the decision to
-   * the hosts, so where voters change, a replica's wrong clock is the only one, as in the fault
-   * model.
+   * the hosts, so where voters change, a replica's wrong clock is one of at most two, which is a
+   * minority of the hosts that it hears.
    */
   private boolean tryMarkWrongClock(SimulatedNode node) {
-    if (context.changesVoters()) {
-      SimulatedNode first = Objects.requireNonNullElse(firstWrongClock, node);
-      firstWrongClock = first;
-      return first.equals(node) || !(first instanceof ReplicaNode || node instanceof ReplicaNode);
+    if (context.changesVoters()
+        && !wrongClockNodes.contains(node)
+        && wrongClockNodes.size() >= 2
+        && (node instanceof ReplicaNode
+            || wrongClockNodes.stream().anyMatch(ReplicaNode.class::isInstance))) {
+      return false;
     }
-    return !(node instanceof ReplicaNode member)
-        || wrongClockByJournal.computeIfAbsent(member.journalId, _ -> member).equals(member);
+    if (node instanceof ReplicaNode member
+        && !wrongClockByJournal.computeIfAbsent(member.journalId, _ -> member).equals(member)) {
+      return false;
+    }
+    wrongClockNodes.add(node);
+    return true;
   }
 
   private boolean tryMarkDamaged(ReplicaNode replica) {

@@ -6,7 +6,6 @@ import com.rubicell.dispatch.fleet.BatteryLimits;
 import com.rubicell.dispatch.fleet.LimitedRegion;
 import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.schedule.Profile;
-import com.rubicell.model.column.IntColumn;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -35,9 +34,9 @@ public record LostBatteries(BitSet offsets, BitSet heldOffsets, long watts) {
       if (setpoints != null && setpoints.setpointIndex() >= startIndex) {
         continue;
       }
-      int[] rosterOffsets =
-          Arrays.stream(roster.offsets()).filter(offset -> !reservedOffsets.get(offset)).toArray();
-      Arrays.stream(rosterOffsets).forEach(offsets::set);
+      var rosterOffsets = (BitSet) roster.offsets().clone();
+      rosterOffsets.andNot(reservedOffsets);
+      offsets.or(rosterOffsets);
       if (setpoints != null && timeMillis < setpoints.getEndMillis()) {
         watts += sumSetpoints(setpoints, rosterOffsets, heldOffsets, timeMillis);
       }
@@ -47,20 +46,15 @@ public record LostBatteries(BitSet offsets, BitSet heldOffsets, long watts) {
 
   /** Also adds to {@code heldOffsets} those of {@code offsets} that the setpoints hold. */
   private static long sumSetpoints(
-      RegionSetpoints setpoints, int[] offsets, BitSet heldOffsets, long timeMillis) {
-    int count = (int) Arrays.stream(offsets).filter(i -> i < setpoints.batteryCount()).count();
+      RegionSetpoints setpoints, BitSet offsets, BitSet heldOffsets, long timeMillis) {
     BitSet namedOffsets = BitSet.valueOf(setpoints.heldOffsets());
-    long[] wattsByColumn = new long[setpoints.columns().get().size()];
-    for (int column = 0; column < wattsByColumn.length && count > 0; column++) {
-      int[] values =
-          IntColumn.decode(setpoints.columns().get().get(column).encodeSubset(offsets, count));
-      for (int row = 0; row < count; row++) {
-        wattsByColumn[column] += values[row];
-        if (values[row] != 0 || namedOffsets.get(offsets[row])) {
-          heldOffsets.set(offsets[row]);
-        }
-      }
-    }
+    namedOffsets.and(offsets);
+    heldOffsets.or(namedOffsets);
+    int[] assignedOffsets = offsets.get(0, setpoints.batteryCount()).stream().toArray();
+    long[] wattsByColumn =
+        setpoints.columns().get().stream()
+            .mapToLong(column -> column.sumValues(assignedOffsets, heldOffsets))
+            .toArray();
     long[] wattsByPoint = new long[setpoints.pointOffsetsMillis().length];
     Arrays.setAll(wattsByPoint, point -> wattsByColumn[setpoints.columnIndexByPoint()[point]]);
     return new Profile(setpoints.startMillis(), setpoints.pointOffsetsMillis(), wattsByPoint)

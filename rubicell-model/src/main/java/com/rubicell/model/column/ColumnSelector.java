@@ -1,5 +1,7 @@
 package com.rubicell.model.column;
 
+import java.util.BitSet;
+
 /**
  * An unpacked {@link IntColumn} from which subsets are encoded. They keep its dictionary, so none
  * needs a search for distinct values. Immutable.
@@ -13,6 +15,19 @@ public final class ColumnSelector {
   ColumnSelector(int[] dictionary, int[] codes) {
     this.dictionary = dictionary;
     this.codes = codes;
+  }
+
+  /** Sums the values at {@code indexes}, and adds those that are not 0 to {@code nonZeroIndexes}. */
+  public long sumValues(int[] indexes, BitSet nonZeroIndexes) {
+    long sum = 0;
+    for (int index : indexes) {
+      int value = dictionary.length == 0 ? codes[index] : dictionary[codes[index]];
+      sum += value;
+      if (value != 0) {
+        nonZeroIndexes.set(index);
+      }
+    }
+    return sum;
   }
 
   /** Returns the column of the values at the first {@code count} of {@code indexes}. */

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import java.util.stream.IntStream;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,16 +8,14 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * One region's batteries that only a lost gateway has, and whose leases have not ended. See
  * journal/changing-gateway.md.
  *
- * @param offsets ascending
  * @param setpoints those that the batteries still follow
  */
-public record LostRoster(int[] offsets, Optional<RegionSetpoints> setpoints) {
+public record LostRoster(BitSet offsets, Optional<RegionSetpoints> setpoints) {
   /** Returns none if every gateway is lost, which {@link StallDetector} covers. */
   static List<LostRoster> listRosters(
       Collection<GatewayFeed> feeds, DeliveryHost host, int regionIndex) {
@@ -24,33 +23,43 @@ public record LostRoster(int[] offsets, Optional<RegionSetpoints> setpoints) {
     if (lostFeeds.isEmpty() || lostFeeds.size() == feeds.size()) {
       return List.of();
     }
+    byte[] states = host.getAvailability(regionIndex);
     var skippedOffsets = (BitSet) host.getVacatedOffsets(regionIndex).clone();
     for (GatewayFeed feed : feeds) {
-      if (!feed.isLost()) {
+      // Such a gateway can still send, although its batteries are deprioritized too.
+      if (!feed.isLost() && !feed.getService().equals(Service.NORMAL)) {
         Arrays.stream(feed.getRoster(regionIndex).offsets()).forEach(skippedOffsets::set);
       }
     }
-    byte[] states = host.getAvailability(regionIndex);
     List<LostRoster> rosters = new ArrayList<>();
     for (GatewayFeed feed : lostFeeds) {
-      // A gateway that was lost with the previous leader may have had any battery.
-      IntStream candidates =
-          feed.hasReported()
-              ? Arrays.stream(feed.getRoster(regionIndex).offsets())
-              : IntStream.range(0, host.getBatteryCount(regionIndex));
-      int[] offsets =
-          candidates
-              .filter(offset -> !skippedOffsets.get(offset) && isDeprioritized(states[offset]))
-              .toArray();
-      if (offsets.length > 0) {
-        Arrays.stream(offsets).forEach(skippedOffsets::set);
+      BitSet offsets =
+          selectDeprioritized(
+              feed.hasReported()
+                  ? feed.getRoster(regionIndex).offsets()
+                  : IntStream.range(0, host.getBatteryCount(regionIndex)).toArray(),
+              states);
+      offsets.andNot(skippedOffsets);
+      skippedOffsets.or(offsets);
+      if (!offsets.isEmpty()) {
         rosters.add(new LostRoster(offsets, feed.findAppliedSetpoints(regionIndex)));
+      }
+      // A gateway that was lost with the previous leader may have had any battery.
+      if (!feed.hasReported()) {
+        break;
       }
     }
     return rosters;
   }
 
-  private static boolean isDeprioritized(byte state) {
-    return RegionAvailability.getLinkClass(state) == RegionAvailability.DEPRIORITIZED_LINK_CLASS;
+  private static BitSet selectDeprioritized(int[] offsets, byte[] states) {
+    var selectedOffsets = new BitSet(states.length);
+    for (int offset : offsets) {
+      if (RegionAvailability.getLinkClass(states[offset])
+          == RegionAvailability.DEPRIORITIZED_LINK_CLASS) {
+        selectedOffsets.set(offset);
+      }
+    }
+    return selectedOffsets;
   }
 }

@@ -23,14 +23,26 @@ abstract class FailureDetector extends MeterFilter {
   private int failedSeconds;
   private int failedJoules;
 
-  /** The part of {@link #failedJoules} that no dead time explains. */
+  /** Whether the readings prove a failure that no dead time and no step of a meter explains. */
+  private boolean isProven;
+
+  /** The bounds of the output at the start of this count. */
+  private int startMinWatts;
+
+  private int startMaxWatts;
+
+  /** The energy outside the allowed output since the longest dead time, of a meter with steps. */
+  private int excessJoules;
+
+  /** The consecutive readings of 0 J, and the energy that they lack since the longest dead time. */
+  private int zeroSeconds;
+
   private int overdueJoules;
 
-  /** The furthest that the output has come in the setpoint's direction during this count. */
-  private int progressWatts;
+  /** The least setpoints during those readings, in the previous and the present dead time. */
+  private int dueWatts;
 
-  /** The energy above the allowed output since the longest dead time, of a meter with steps. */
-  private int excessJoules;
+  private int nextDueWatts;
 
   private boolean hasEarlierFailure;
   private byte failedLimits;
@@ -38,46 +50,59 @@ abstract class FailureDetector extends MeterFilter {
 
   /**
    * {@code setpointWatts} is {@link ResponseMonitor#RELEASED} or a power, and {@code isUnmoved}
-   * says that the output has not followed the last change of it. The battery may take {@code
-   * responseSeconds} to start.
+   * says that the output has not followed the last change of it.
    */
-  final void countFailure(
-      int joules, int previousJoules, int setpointWatts, boolean isUnmoved, int responseSeconds) {
+  final void countFailure(int joules, int previousJoules, int setpointWatts, boolean isUnmoved) {
     boolean isHeld = setpointWatts != ResponseMonitor.RELEASED;
     long magnitude = isHeld ? Math.abs((long) setpointWatts) : 0;
     long sign = isHeld ? Integer.signum(setpointWatts) : 0;
     long allowedWatts = magnitude < MIN_WATTS ? 0 : 2 * magnitude + 5 * MIN_WATTS;
     remainingReportSeconds = (byte) Math.max(0, remainingReportSeconds - 1);
-    if (isUnmoved
-        && stepJoules != 0
-        && hasOutput
-        && !hasEarlierFailure
-        && (allowedWatts == 0 || (sign > 0 ? minWatts : -maxWatts) > allowedWatts)) {
-      countExcess(Math.abs((long) joules) - allowedWatts);
-      return;
-    }
+    boolean hasSteps = stepJoules != 0 && hasOutput;
+    // No single reading of a meter with steps shows an output that stays too high, or its end.
+    boolean hasExcess =
+        isUnmoved
+            && hasSteps
+            && !hasEarlierFailure
+            && (allowedWatts == 0 || (sign > 0 ? minWatts : -maxWatts) > allowedWatts);
     // One high reading may be the step of a meter.
     boolean isFailing =
         magnitude < MIN_WATTS
             ? isUnmoved && !ResponseMonitor.isStandby(joules)
             : 10 * sign * joules < magnitude
                 || Math.min(sign * joules, sign * previousJoules) > allowedWatts;
-    if (!isFailing) {
+    if (!hasExcess && !isFailing) {
       resetFailureCount();
       hasEarlierFailure &= !isHeld;
       ignoresCommands &= magnitude < MIN_WATTS;
       return;
     }
-    if (10 * sign * joules < magnitude && hasProgressed(sign, magnitude)) {
+    boolean isTooHigh = hasExcess || sign * joules > allowedWatts;
+    if (magnitude >= MIN_WATTS && hasProgressed(isTooHigh ? -sign : sign, magnitude)) {
       resetFailureCount();
     }
-    failedSeconds++;
+    if (failedSeconds++ == 0) {
+      startMinWatts = minWatts;
+      startMaxWatts = maxWatts;
+    }
+    if (hasExcess) {
+      countExcess(Math.abs((long) joules) - allowedWatts);
+      reportIfFailed(PowerLimits.FAILED_IN_BOTH_DIRECTIONS);
+      return;
+    }
     // Only a reading of 0 J can lie between two steps of a meter.
     int missingJoules =
         joules == 0 ? (int) Math.min(MIN_FAILED_JOULES, magnitude) : MIN_FAILED_JOULES;
     failedJoules = Math.min(MIN_FAILED_JOULES, failedJoules + missingJoules);
-    if (joules != 0 || failedSeconds > Math.min(responseSeconds, MAX_DEAD_TIME_SECONDS)) {
-      overdueJoules = Math.min(MIN_FAILED_JOULES, overdueJoules + missingJoules);
+    if (joules == 0) {
+      countZeroReading(missingJoules);
+    } else {
+      zeroSeconds = 0;
+      if (hasSteps) {
+        countExcess(Math.abs((long) joules) - (sign * joules > 0 ? allowedWatts : 0));
+      } else {
+        isProven |= failedSeconds > MAX_DEAD_TIME_SECONDS;
+      }
     }
     reportIfFailed(
         sign * joules < magnitude
@@ -85,13 +110,27 @@ abstract class FailureDetector extends MeterFilter {
             : PowerLimits.FAILED_IN_BOTH_DIRECTIONS);
   }
 
-  /** No single reading of a meter with steps shows an output that stays too high, or its end. */
+  /** The first step after the longest dead time may hold energy from before it. */
   private void countExcess(long joules) {
-    if (++failedSeconds > MAX_DEAD_TIME_SECONDS) {
+    if (failedSeconds > MAX_DEAD_TIME_SECONDS) {
       excessJoules = Math.clamp(excessJoules + joules, -MAX_JOULES, MAX_JOULES);
     }
-    overdueJoules = excessJoules > stepJoules * 10 / 9 ? MIN_FAILED_JOULES : 0;
-    reportIfFailed(PowerLimits.FAILED_IN_BOTH_DIRECTIONS);
+    isProven = excessJoules > stepJoules * 10 / 9;
+  }
+
+  /** The battery may still follow the least of its recent setpoints. */
+  private void countZeroReading(int setpointWatts) {
+    if (zeroSeconds == 0) {
+      overdueJoules = 0;
+      nextDueWatts = 0;
+    }
+    if (zeroSeconds++ % MAX_DEAD_TIME_SECONDS == 0) {
+      dueWatts = nextDueWatts;
+      nextDueWatts = setpointWatts;
+    }
+    nextDueWatts = Math.min(nextDueWatts, setpointWatts);
+    overdueJoules = Math.min(MIN_FAILED_JOULES, overdueJoules + Math.min(dueWatts, nextDueWatts));
+    isProven |= overdueJoules >= MIN_FAILED_JOULES;
   }
 
   private void reportIfFailed(byte limits) {
@@ -102,14 +141,10 @@ abstract class FailureDetector extends MeterFilter {
     }
   }
 
-  /** Returns whether an output below the setpoint has come nearer to it by a tenth of it. */
-  private boolean hasProgressed(long sign, long magnitude) {
-    int leastWatts = sign > 0 ? minWatts : -maxWatts;
-    if (failedSeconds > 0 && leastWatts - progressWatts < Math.max(MIN_WATTS, magnitude / 10)) {
-      return false;
-    }
-    progressWatts = sign > 0 ? maxWatts : -minWatts;
-    return true;
+  /** Returns whether the output has moved in {@code direction} by a tenth of the setpoint. */
+  private boolean hasProgressed(long direction, long magnitude) {
+    int progressWatts = direction > 0 ? minWatts - startMaxWatts : startMinWatts - maxWatts;
+    return progressWatts >= Math.max(MIN_WATTS, magnitude / 10);
   }
 
   /**
@@ -127,8 +162,9 @@ abstract class FailureDetector extends MeterFilter {
   void resetFailureCount() {
     failedSeconds = 0;
     failedJoules = 0;
-    overdueJoules = 0;
+    zeroSeconds = 0;
     excessJoules = 0;
+    isProven = false;
   }
 
   /** Returns the directions in which the battery has proved not to follow, as power limits. */
@@ -139,6 +175,6 @@ abstract class FailureDetector extends MeterFilter {
   boolean hasFailed() {
     return hasEarlierFailure
         ? failedSeconds >= MAX_DEAD_TIME_SECONDS / 2 && failedJoules >= MIN_FAILED_JOULES
-        : failedSeconds >= MAX_RESPONSE_SECONDS && overdueJoules >= MIN_FAILED_JOULES;
+        : failedSeconds >= MAX_RESPONSE_SECONDS && isProven;
   }
 }

@@ -27,6 +27,9 @@ abstract class MeterFilter {
   /** One reading may be wrong by this fraction of its value. */
   private static final int ERROR_DIVISOR = 100;
 
+  /** A meter may show a step this much later than another. */
+  private static final int STEP_JITTER_SECONDS = 2;
+
   private static final int MIN_ERROR_JOULES = 2;
   private static final int NOISE_DECAY_DIVISOR = 512;
   private static final int MAX_NOISE_GROWTH = 8;
@@ -40,8 +43,8 @@ abstract class MeterFilter {
   int maxWatts;
 
   /**
-   * The step of which every reading has been a multiple, or 0. One of 1, 2, 5 or 10 Wh is assumed
-   * at once, and any other once a reading has differed from both of its neighbours by it.
+   * The step of which every reading has been a multiple, or 0. One of 1, 2, 2.5, 5 or 10 Wh is
+   * assumed at once, and any other once a reading has differed from both of its neighbours by it.
    */
   int stepJoules = MAX_STEP_JOULES;
 
@@ -68,11 +71,16 @@ abstract class MeterFilter {
 
   private int equalCount;
 
+  /** The readings of 0 J since the last step, and that step's sign, or 0 if it is unknown. */
+  private short zeroCount;
+
+  private byte lastStepSign;
+
   /**
    * Returns whether the reading ended a run. {@code isSettled} says that no command can explain a
-   * change.
+   * change, and {@code isHeld} that the power follows no home.
    */
-  final boolean filterReading(int readingJoules, boolean isSettled) {
+  final boolean filterReading(int readingJoules, boolean isSettled, boolean isHeld) {
     int joules = Math.clamp(readingJoules, -MAX_JOULES, MAX_JOULES);
     if (stepJoules != 0 && joules != 0 && joules % stepJoules != 0) {
       reduceStep(joules);
@@ -91,6 +99,11 @@ abstract class MeterFilter {
       runJoules = joules;
       // A reading that ends a run may be wrong, so the next run starts after it.
       runLength = endsRun ? 0 : 1;
+    }
+    if (isHeld && stepJoules != 0 && hasOutput) {
+      endsRun |= applyStepInterval(joules, errorJoules);
+    } else {
+      discardStepInterval();
     }
     minWatts = Math.min(minWatts, runMinWatts);
     maxWatts = Math.max(maxWatts, runMaxWatts);
@@ -113,6 +126,7 @@ abstract class MeterFilter {
   /** Makes later bounds independent of the readings so far. */
   final void endRun() {
     runLength = 0;
+    discardStepInterval();
   }
 
   /** Returns whether the latest bounds are at least {@code distanceWatts} from {@code watts}. */
@@ -159,6 +173,41 @@ abstract class MeterFilter {
     return runMinWatts <= runMaxWatts && runLength < Integer.MAX_VALUE;
   }
 
+  /**
+   * Narrows the run by the time since the last step, which shows a change of power several steps
+   * sooner than the run's energy does. Returns whether that time ended the run.
+   */
+  private boolean applyStepInterval(int joules, int errorJoules) {
+    int greatestWatts =
+        zeroCount > STEP_JITTER_SECONDS && Math.abs(joules) <= stepJoules
+            ? errorJoules / (zeroCount - STEP_JITTER_SECONDS)
+            : Math.abs(joules) + errorJoules;
+    int leastWatts =
+        joules * (long) lastStepSign > 0
+            ? Math.abs(joules) / (zeroCount + 2 + STEP_JITTER_SECONDS)
+            : -greatestWatts;
+    int lowerWatts = joules < 0 ? -greatestWatts : leastWatts;
+    int upperWatts = joules < 0 ? -leastWatts : greatestWatts;
+    boolean endsRun = lowerWatts > runMaxWatts || upperWatts < runMinWatts;
+    if (endsRun || runLength == 0) {
+      // These bounds rest on several readings, so the next run keeps them.
+      runMinWatts = joules - errorJoules;
+      runMaxWatts = joules + errorJoules;
+      runJoules = joules;
+      runLength = 1;
+    }
+    runMinWatts = Math.max(runMinWatts, lowerWatts);
+    runMaxWatts = Math.min(runMaxWatts, upperWatts);
+    zeroCount = (short) (joules == 0 ? Math.min(zeroCount + 1, Short.MAX_VALUE) : 0);
+    lastStepSign = joules == 0 ? lastStepSign : (byte) Integer.signum(joules);
+    return endsRun;
+  }
+
+  private void discardStepInterval() {
+    zeroCount = 0;
+    lastStepSign = 0;
+  }
+
   /** The error of a meter with steps must not vary with the reading. */
   private int computeErrorJoules(int joules) {
     return stepJoules != 0
@@ -194,8 +243,9 @@ abstract class MeterFilter {
   }
 
   private void reduceStep(int joules) {
-    if (joules % MIN_STEP_JOULES == 0) {
-      stepJoules = computeDivisor(stepJoules, joules);
+    int divisor = computeDivisor(stepJoules, joules);
+    if (joules % MIN_STEP_JOULES == 0 || divisor % (MAX_STEP_JOULES / 4) == 0) {
+      stepJoules = divisor;
     } else {
       stepJoules = 0;
       endRun();

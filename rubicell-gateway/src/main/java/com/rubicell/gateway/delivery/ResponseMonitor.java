@@ -194,7 +194,8 @@ final class ResponseMonitor extends FailureDetector {
     int previousJoules = lastJoules;
     int previousMinWatts = minWatts;
     int previousMaxWatts = maxWatts;
-    boolean endsRun = filterReading(joules, isSettled() && wasSettled);
+    boolean hadOutput = hasOutput;
+    boolean endsRun = filterReading(joules, isSettled() && wasSettled, isHeld);
     if (isFirst) {
       // The output may already be a response to the command, or be on its way to one.
       motion = Motion.FOLLOWING;
@@ -208,7 +209,7 @@ final class ResponseMonitor extends FailureDetector {
         maxCommandWatts = Math.max(commandWatts, outputWatts);
       }
     } else if (motion != Motion.FOLLOWING || (isStepIsolated && !isResponseMeasured)) {
-      updateMotion(endsRun);
+      updateMotion(endsRun, hadOutput);
     }
     if (unmovedWatts != NO_WATTS
         && excludesWatts(unmovedWatts, computeMinStepWatts(unmovedWatts))) {
@@ -223,7 +224,7 @@ final class ResponseMonitor extends FailureDetector {
       maxCommandWatts += MIN_WATTS;
       startRange(second - (isHeld ? 0 : USUAL_RESPONSE_SECONDS / 2));
     }
-    countFailure(joules, previousJoules, command, motion != Motion.FOLLOWING, responseSeconds);
+    countFailure(joules, previousJoules, command, motion != Motion.FOLLOWING);
     wasSettled = isSettled();
     if (motion == Motion.FOLLOWING && !wasSettled) {
       narrowRange(previousJoules);
@@ -315,11 +316,12 @@ final class ResponseMonitor extends FailureDetector {
    */
   boolean isWitness() {
     if (motion != Motion.FOLLOWING) {
-      return true;
+      // The steps of a meter may hide that a first response is late.
+      return isResponseMeasured || isUnresponsive();
     }
     // A release may end the wait for a response, without showing any.
     boolean hasNotMoved = isStepIsolated && !isResponseMeasured;
-    return isHeld || (lastSecond - changeSecond < MAX_RESPONSE_SECONDS && !hasNotMoved);
+    return !hasNotMoved && (isHeld || lastSecond - changeSecond < MAX_RESPONSE_SECONDS);
   }
 
   int getSteadyWatts() {
@@ -353,7 +355,7 @@ final class ResponseMonitor extends FailureDetector {
     boolean mayBeHidden =
         stepJoules != 0
             && hasOutput
-            && isResponseMeasured
+            && (isResponseMeasured || isStandby(stepWatts))
             && lastSecond - stepSecond >= Math.min(responseSeconds, USUAL_RESPONSE_SECONDS / 2)
             && Math.abs(missedJoules) < stepJoules
             && motion == Motion.AWAITED;
@@ -448,14 +450,16 @@ final class ResponseMonitor extends FailureDetector {
     return Math.max(2 * MIN_WATTS, Math.abs((long) watts) / 8);
   }
 
-  private void updateMotion(boolean endsRun) {
+  private void updateMotion(boolean endsRun, boolean hadOutput) {
     // Earlier commands may move the output by little, and a home may do so before its response.
     long distanceWatts =
         Math.max(MIN_WATTS, isStepIsolated ? getStepDistanceWatts() / 8 : Math.abs(stepWatts) / 32);
+    // The first step of a meter may be that of a home which was taken for idle.
+    boolean wasIdle =
+        isStandby(stepWatts) && (hadOutput || (long) runLength * MIN_WATTS >= stepJoules);
     boolean hasMoved =
         excludesWatts(stepWatts, distanceWatts)
-            || ((endsRun || isStandby(stepWatts))
-                && Math.abs((long) lastJoules - stepWatts) >= distanceWatts);
+            || ((endsRun || wasIdle) && Math.abs((long) lastJoules - stepWatts) >= distanceWatts);
     if (!hasMoved) {
       if (lastSecond - stepSecond
           >= (isResponseMeasured ? responseSeconds : USUAL_RESPONSE_SECONDS / 2)) {

@@ -17,7 +17,9 @@ public final class ColumnSelector {
     this.codes = codes;
   }
 
-  /** Sums the values at {@code indexes}, and adds those that are not 0 to {@code nonZeroIndexes}. */
+  /**
+   * Sums the values at {@code indexes}, and adds those that are not 0 to {@code nonZeroIndexes}.
+   */
   public long sumValues(int[] indexes, BitSet nonZeroIndexes) {
     long sum = 0;
     for (int index : indexes) {

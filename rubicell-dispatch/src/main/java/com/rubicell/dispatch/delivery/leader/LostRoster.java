@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import java.util.stream.IntStream;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * One region's batteries that only a lost gateway has, and whose leases have not ended. See

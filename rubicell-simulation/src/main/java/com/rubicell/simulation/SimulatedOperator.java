@@ -76,7 +76,8 @@ final class SimulatedOperator {
   void submitToFleet(long watts, Consumer<Accepted> acceptanceListener) {
     var request =
         InstructionRequest.createConstant(
-            "i" + instructionCount++,
+            // A random cancellation may name the next id with the usual prefix.
+            "fleet" + instructionCount++,
             context.simulation().getTimeMillis(),
             List.of(),
             1,

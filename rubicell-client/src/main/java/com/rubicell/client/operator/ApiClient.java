@@ -24,10 +24,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -184,22 +186,36 @@ public class ApiClient implements AutoCloseable {
   private ApiResponse send(
       String method, String path, String contentType, byte[] body, int connectionIndex)
       throws IOException {
-    List<String> failures = new ArrayList<>();
+    Set<String> failures = new LinkedHashSet<>();
     ApiResponse response = null;
     boolean hasBodyTimeout = false;
     var request = createRequest(method, contentType, body, REQUEST_TIMEOUT);
     int firstIndex = preferredIndex;
-    for (int i = 0; i < endpoints.size(); i++) {
+    List<Target> silentTargets = new ArrayList<>();
+    // Behind a load balancer, a new connection may reach another node, so a second pass repeats the
+    // request to the silent targets.
+    for (int i = 0; i < 2 * endpoints.size(); i++) {
       int index = (firstIndex + i) % endpoints.size();
+      boolean isFirstPass = i < endpoints.size();
+      if (!isFirstPass && silentTargets.isEmpty()) {
+        break;
+      }
       for (Target target : listTargets(endpoints.get(index))) {
+        if (!isFirstPass && !silentTargets.remove(target)) {
+          continue;
+        }
         try {
-          response = sendToNode(target.resolve(path).selectConnection(connectionIndex), request);
+          response =
+              sendWithVersion(target.resolve(path).selectConnection(connectionIndex), request);
           if (response.status() != 503) {
             preferredIndex = index;
             preferredTarget = target;
             return response;
           }
         } catch (ExecutionException e) {
+          if (isFirstPass && e.getCause() instanceof HttpTransport.SilenceException) {
+            silentTargets.add(target);
+          }
           hasBodyTimeout |= e.getCause() instanceof TimeoutException;
           failures.add(
               target.uri() + ": " + describeFailure(Objects.requireNonNullElse(e.getCause(), e)));
@@ -221,19 +237,6 @@ public class ApiClient implements AutoCloseable {
     return HttpTransport.listTargets(endpoint).stream()
         .sorted(Comparator.comparing(target -> !target.equals(preferredTarget)))
         .toList();
-  }
-
-  /** Behind a load balancer, a new connection may reach another node than the silent one. */
-  private ApiResponse sendToNode(Target target, Request request)
-      throws ExecutionException, InterruptedException, IOException {
-    try {
-      return sendWithVersion(target, request);
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof HttpTransport.SilenceException) {
-        return sendWithVersion(target, request);
-      }
-      throw e;
-    }
   }
 
   /**

@@ -82,6 +82,27 @@ class ApiClientTest {
     assertTrue(message.contains("has epoch 1, but the cluster was restored as epoch 2"), message);
   }
 
+  @Test
+  @Timeout(120)
+  void triesTheOtherNodeBeforeItRepeatsARequestToASilentOne() throws IOException {
+    var requestCount = new AtomicInteger();
+    HttpServer silentServer =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    silentServer.createContext("/", _ -> {});
+    silentServer.createContext("/v1/regions", _ -> requestCount.incrementAndGet());
+    silentServer.start();
+    handleRequests("/v1/regions", _ -> createResponse(200, "{}"));
+    var silentEndpoint = URI.create("http://127.0.0.1:" + silentServer.getAddress().getPort());
+    try (var twoNodeClient =
+        new ApiClient(
+            List.of(silentEndpoint, client.getEndpoints().getFirst()), Optional.empty())) {
+      assertEquals(200, twoNodeClient.get("/v1/regions").status());
+      assertEquals(1, requestCount.get());
+    } finally {
+      silentServer.stop(0);
+    }
+  }
+
   /** A {@code firstStatus} of 0 closes the connection without an answer. */
   @ParameterizedTest
   @CsvSource({"200, 1", "0, 2", "412, 2", "503, 2"})

@@ -67,6 +67,7 @@ A held battery cannot be measured, so a battery's first value must be committed 
 | Journal 0 W for a first reading of 0 J | Its later value would be a change and no arrival, and a long measurement would lack it for up to 5 minutes |
 | **Offline until a value or `NO_OUTPUT` is reported, and journaled before availability** | Chosen |
 
+Under an instruction, readings of 0 J are awaited too, because the battery would be held at once.
 First values bypass the limit of 20,000 a second, or the last of 2,000,000 batteries would wait 100 s after an upgrade. They are appended in parts of 16 KB, like the availability that follows them.
 A gateway repeats all values to a new leader, because it does not learn which were committed. By the table above, that adds 13 to 21 ms on the worker for each 200,000 batteries.
 

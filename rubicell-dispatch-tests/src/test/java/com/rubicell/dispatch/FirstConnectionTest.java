@@ -91,6 +91,25 @@ class FirstConnectionTest {
     assertBaselineHolds(BATTERY_COUNT * (700 + 1_500));
   }
 
+  /** Their first readings are 0 J. Six readings give each home's use to within 600 W. */
+  @Test
+  void measuresCoarseMetersThatFirstConnectDuringAnInstruction() {
+    connectHomes(700);
+    fixture.runForMillis(15_000);
+    instructExport();
+    fixture.runForMillis(5_000);
+
+    connectHomes(1_200);
+    inverters
+        .subList(BATTERY_COUNT, 2 * BATTERY_COUNT)
+        .forEach(each -> each.meterStepJoules = 3_600);
+    waitForAvailability();
+    fixture.requireAccepted(fixture.createRequest("second", 39_000, "north"));
+    fixture.runForMillis(2_000);
+
+    assertEquals(BATTERY_COUNT * (700 + 1_200), (double) fetchBaseline().orElseThrow(), 2_400);
+  }
+
   /** No constant power explains six readings of these meters of 1 Wh. */
   @Test
   void offersBatteriesWhoseOwnUseIsNeverSteady() {
@@ -132,15 +151,16 @@ class FirstConnectionTest {
     fixture.requireAccepted(fixture.createRequest("first", 19_000, "north"));
   }
 
+  private Optional<Long> fetchBaseline() {
+    MarketValues values =
+        fixture.runQuery(new DispatchRequest.ListMarketValues("north", 0, 1), MarketValues.class);
+    return values.periods().getFirst().measuredBaseline().map(Measurement::watts);
+  }
+
   /** Checks each of three periods, across a change of leader. */
   private void assertBaselineHolds(long expectedWatts) {
     for (int count = 0; count < 3; count++) {
-      MarketValues values =
-          fixture.runQuery(new DispatchRequest.ListMarketValues("north", 0, 1), MarketValues.class);
-      assertEquals(
-          Optional.of(expectedWatts),
-          values.periods().getFirst().measuredBaseline().map(Measurement::watts),
-          "period " + count);
+      assertEquals(Optional.of(expectedWatts), fetchBaseline(), "period " + count);
       fixture.restartReplica(fixture.awaitLeader());
       fixture.runForMillis(1000L * DispatchFixture.PERIOD_SECONDS);
     }

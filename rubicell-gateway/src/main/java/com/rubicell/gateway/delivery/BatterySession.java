@@ -259,13 +259,14 @@ public final class BatterySession {
   }
 
   /**
-   * Returns false if the readings show no output, or if statuses have come without readings since
-   * the first call, which must follow anything else that makes the battery unavailable.
+   * Returns false if statuses have come without readings since the first call, which must follow
+   * anything else that makes the battery unavailable. Readings of 0 J are not awaited either in an
+   * idle region, where the battery goes on being measured once it is available.
    */
   boolean mayShowOwnUse(long inputMillis) {
     measurableMillis = measurableMillis == NO_TIME ? statusMillis : measurableMillis;
     return hasRecentReading(inputMillis)
-        ? monitor.showsOwnUse()
+        ? (monitor.hasOutput || region.findCurrentBatch() != null) && monitor.showsOwnUse()
         : statusMillis - measurableMillis < ANSWER_TIMEOUT_MILLIS;
   }
 

@@ -106,11 +106,17 @@ final class ResponseMonitor extends FailureDetector {
   /** The journaled own use, until the output of a battery that has arrived is near it. */
   private int arrivalHomeWatts = OwnUseTable.UNKNOWN;
 
-  /** When the battery was last released before its present setpoints. */
+  /** When the battery was last released, or was last seen at a setpoint that then changed. */
   private long holdSecond;
 
   /** The output that did not follow a setpoint, until it moves. */
   private int unmovedWatts = NO_WATTS;
+
+  /** The last output at a setpoint, if it was far from the home's, until it moves or settles. */
+  private int releaseWatts = NO_WATTS;
+
+  /** The number of readings from which {@link #homeWatts} was last measured. */
+  private int homeRunLength;
 
   private byte motion = Motion.FOLLOWING;
 
@@ -215,6 +221,9 @@ final class ResponseMonitor extends FailureDetector {
         && excludesWatts(unmovedWatts, computeMinStepWatts(unmovedWatts))) {
       unmovedWatts = NO_WATTS;
     }
+    if (!isHeld && releaseWatts != NO_WATTS) {
+      checkRelease();
+    }
     if (arrivalHomeWatts != OwnUseTable.UNKNOWN
         && isPrecise()
         && !excludesWatts(arrivalHomeWatts, computeMinStepWatts(arrivalHomeWatts))) {
@@ -262,7 +271,7 @@ final class ResponseMonitor extends FailureDetector {
 
   /** Returns whether the readings show an own use, or will within a few seconds. */
   boolean showsOwnUse() {
-    return hasHomePower || (hasOutput && !isHeld && isSettled() && motion == Motion.FOLLOWING);
+    return hasHomePower || (!isHeld && isSettled() && motion == Motion.FOLLOWING);
   }
 
   /** Returns whether the battery has finished its response to its command. */
@@ -373,8 +382,13 @@ final class ResponseMonitor extends FailureDetector {
     }
     if (!wasHeld) {
       holdSecond = second;
-    } else if (second - holdSecond >= USUAL_RESPONSE_SECONDS
-        && excludesWatts(commandWatts, getMinStepWatts())) {
+      releaseWatts = NO_WATTS;
+    } else if (!excludesWatts(commandWatts, getMinStepWatts())) {
+      // The second at 0 W with which a cease begins is then too short to be ignored.
+      holdSecond = second;
+      boolean mustMove = hasHomePower && excludesWatts(homeWatts, computeMinStepWatts(homeWatts));
+      releaseWatts = mustMove ? getSteadyWatts() : NO_WATTS;
+    } else if (second - holdSecond >= USUAL_RESPONSE_SECONDS) {
       unmovedWatts = getSteadyWatts();
     }
     int previousWatts = commandWatts;
@@ -397,6 +411,17 @@ final class ResponseMonitor extends FailureDetector {
     // An unknown home asks for some power, so the readings of a hold at 0 W must not describe it.
     if (!isHeld && !hasHomePower) {
       maxCommandWatts = Math.max(maxCommandWatts, MIN_WATTS);
+    }
+  }
+
+  /** A home may have come to use about the setpoint, but hardly as exactly as a stuck inverter. */
+  private void checkRelease() {
+    int magnitude = Math.abs(releaseWatts);
+    if (isStandby(releaseWatts) || excludesWatts(releaseWatts, magnitude / 32)) {
+      releaseWatts = NO_WATTS;
+    } else if (isSettled() && maxWatts - minWatts <= magnitude / 8) {
+      unmovedWatts = releaseWatts;
+      releaseWatts = NO_WATTS;
     }
   }
 
@@ -429,8 +454,13 @@ final class ResponseMonitor extends FailureDetector {
       stepSecond = second;
       missedJoules = 0;
     }
-    // Only a battery that idles can be seen to ignore a release.
-    boolean isOutputKnown = isHeld || (hasHomeEvidence && commandWatts == 0);
+    // Only a battery that idles can be seen to ignore a release, and a meter's step can hide a
+    // home.
+    boolean isOutputKnown =
+        isHeld
+            || (hasHomeEvidence
+                && commandWatts == 0
+                && (long) Math.max(1, homeRunLength) * Math.abs(stepWatts) >= stepJoules * 10 / 9);
     motion =
         isOutputKnown && getStepDistanceWatts() >= getMinStepWatts()
             ? Motion.AWAITED
@@ -616,6 +646,7 @@ final class ResponseMonitor extends FailureDetector {
       hasHomePower = ++firstHomeReadingCount >= STEP_METER_RUN_LENGTH;
       homeWatts = hasHomePower ? firstHomeJoules / firstHomeReadingCount : homeWatts;
     }
+    homeRunLength = runLength;
     hasHomePower |= isPrecise;
     hasHomeEvidence = hasHomePower || !hasOutput;
     commandWatts = isStandby(homeWatts) ? 0 : homeWatts;

@@ -42,7 +42,7 @@ Two properties conflict for a listed battery: its readings outrank the assumptio
 | Full power against the instruction | Nothing, but each dead battery costs a fleet that delivers its level |
 | **Its readings if a window has them all, and otherwise at most its own use** | Only what a battery does against the instruction in windows for which it never reports |
 
-Under the last rule a silent battery delivers exactly nothing, and no assumed reading ever completes a delivery. The limit of a tenth of a region stays, because the payee writes the list.
+Under the last rule a silent battery delivers exactly nothing, and no assumed reading ever completes a delivery. The limit of a tenth of a region [was removed later](bugs/offline-beyond-a-tenth-was-charged.md).
 A false own use is limited to the rating, so it gains no more than a false reading would, and the audit counts it in its comparison with the baseline.
 
 ## Coarse meters
@@ -52,9 +52,6 @@ For six homes with steps of 10 Wh that is about 120 W over 5 minutes, and 3.6 kW
 
 ## Not done
 
-- **A meter correction does not change a measured baseline.** That needs the faulty battery's mean in the measured seconds, which are usually in another period's bundle. The proposal would have to carry it,
-  and a revision would have to sum its readings again under the new directions. The rule leaves room: a correction is a market entry that may follow the close.
-- **Two values of one second in two shards** are still ordered by journal id. Ordering them by entry time would compare two leaders' clocks, and would not help across seals.
 - **`like-days/1` counts a missing reading as 0 J,** so a derived baseline can be up to 10% low, and lacks the own use that settlement assumes for a dead battery. Dividing by the counted readings would instead
   give a share to batteries that have never connected, whose own use is 0. A right method needs each battery's totals, which the statements that it reads do not have.
 

@@ -41,5 +41,5 @@ The shard check stays until a cluster's first rebalance, which keeps every relea
 ## What is given up
 
 A battery that sends two different values for one second is normally settled on the first that was committed. If one of them went through a gateway that
-had missed the rebalance, the lower shard's wins within one seal. Under the algorithms before `pay-as-instructed/4` and `gb-balancing/3`, an early value in the former shard can likewise
+had missed the rebalance, the lower shard's wins within one seal, [up to `pay-as-instructed/4` and `gb-balancing/3`](bugs/later-value-displaced-a-reading.md). Under the algorithms before `pay-as-instructed/4` and `gb-balancing/3`, an early value in the former shard can likewise
 stand against the true one. In neither case does a second count twice.

@@ -156,7 +156,7 @@ groups:
           summary: "{{ $labels.instance }} computed another result than a peer"
           runbook: docs/monitoring.md#runbook
       - alert: RubicellSettlerFailing
-        expr: rubicell_settler_replay_failing + rubicell_settler_keys_failing + rubicell_settler_report_failing + rubicell_settler_prefetch_failing > 0
+        expr: rubicell_settler_replay_failing + rubicell_settler_keys_failing + rubicell_settler_report_failing + rubicell_settler_prefetch_failing + rubicell_settler_measurements_failing > 0
         for: 10m
         labels:
           severity: warning

@@ -70,6 +70,7 @@ class JournalReading(NamedTuple):
     seal_number: int
     is_early: bool
     journal_id: int
+    time_ms: int
 
 
 class Rebalance(NamedTuple):
@@ -521,8 +522,10 @@ def parse_market_entry(journal: Journal, decoder: Decoder, header: Header) -> No
         55: lambda: (read_region_id(), *read_integers("qqq")),
         68: lambda: CorrectionRow(decoder.read_text(), *read_integers("qqii")),
         108: lambda: (journal.battery_ids[decoder.read_int32()],),
+        111: lambda: (read_region_id(), *read_integers("qqqq"), seal_number),
     }
     _, period = decoder.read_text(), decoder.read_int64()
+    seal_number = decoder.read_int64() if header.entry_type == 111 else 0
     for _ in range(3 if header.entry_type == 68 else 0):
         decoder.read_text()  # The proposal's caller, correction_id and reason.
     values = [read_integers("q")] if header.entry_type == 34 else decoder.read_list(record_readers[header.entry_type])
@@ -544,7 +547,7 @@ def parse_readings(journal: Journal, decoder: Decoder, header: Header, seal_numb
             battery_id, second = journal.battery_ids[battery_index], header.period * PERIOD_S + second_offset
             rows.append((battery_id, second, energy_j, instruction_index))
     is_early = decoder.data[decoder.position :] == b"\1"
-    journal.readings += [JournalReading(*row, seal_number, is_early, header.journal_id) for row in rows]
+    journal.readings += [JournalReading(*row, seal_number, is_early, header.journal_id, header.time_ms) for row in rows]
 
 
 def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: bytes, seal_number: int) -> None:
@@ -574,7 +577,7 @@ def parse_entry(journal: Journal, header: Header, entry_hash: bytes, payload: by
                 key = (decoder.read_int64(), journal.region_ids[decoder.read_int32()], bool(decoder.read_byte()))
                 bitmaps = [int.from_bytes(decoder.read_bytes(), "little") for _ in range(5)]
                 journal.deliveries.append(Delivery(header.entry_index, header.time_ms, *key, *bitmaps))
-        case 32 | 33 | 34 | 54 | 55 | 68 | 108:
+        case 32 | 33 | 34 | 54 | 55 | 68 | 108 | 111:
             parse_market_entry(journal, decoder, header)
         case 45:
             _, _, issued_at_ms = decoder.read_text(), decoder.read_text(), decoder.read_int64()

@@ -34,7 +34,7 @@ def get_ruleset(history: History, period: int) -> Json:
 def select_counted_readings(readings: list[JournalReading]) -> list[JournalReading]:
     """Returns the first reading of each battery and second that is not early or, without one, the first early one."""
     counted: dict[tuple[str, int], JournalReading] = {}
-    for reading in sorted(readings, key=lambda item: item.is_early):
+    for reading in sorted(readings, key=lambda item: (item.is_early, item.time_ms)):
         counted.setdefault((reading.battery_id, reading.second), reading)
     return list(counted.values())
 
@@ -197,15 +197,13 @@ def create_meters(inputs: RegionInputs, window_s: int) -> list[reference.Meter]:
         if inputs.members[reading.battery_id].is_eligible(reading):
             meters[reading.battery_id].energies_j[reading.second - origin_s] = reading.energy_j
     candidates = {name: meter for name, meter in meters.items() if PERIOD_S - 1 in meter.enrolled_seconds}
-    allowed_count = len(candidates) // 10
     for entry in inputs.market_entries:
         offset_ms = entry.time_ms - 1000 * origin_s
         starts_s = [start for start in range(0, PERIOD_S, window_s) if offset_ms < 1000 * min(start + window_s, PERIOD_S)]
         for battery_id, own_use_w in entry.values if entry.entry_type == 108 and starts_s else []:
-            if allowed_count and battery_id in candidates:
+            if battery_id in candidates:
                 meter = candidates.pop(battery_id)
                 meter.offline_from_s, meter.own_use_w = starts_s[0], own_use_w
-                allowed_count -= 1
     return list(meters.values())
 
 
@@ -224,8 +222,10 @@ def select_measured_baseline(
     inputs: RegionInputs, accepted: list[reference.Span], imported: reference.Baseline
 ) -> reference.Baseline:
     """Each instructed second takes the latest measurement. Any other second has that of the previous one."""
+    revisions = [values for entry in inputs.market_entries if entry.entry_type == 111 for values in entry.values]
+    revised_w = {values[:4]: values[4] for values in sorted(revisions, key=lambda values: values[5])}
     measurements = [
-        (offset_s, values[1])
+        (offset_s, revised_w.get(tuple(values), values[1]))
         for entry in inputs.market_entries
         if entry.entry_type == 55 and (offset_s := entry.time_ms // 1000 - inputs.period * PERIOD_S) < PERIOD_S
         for values in entry.values

@@ -58,7 +58,9 @@ class RegionPlan:
                 for second in range(max(span.start_ms // 1000 - start_s, 0), min(round_up(span.end_ms, start_s), period_seconds))
             }
         self.imported_second_count = len(imported)
-        self.measurements = select_measurements(market, sorted(measured_seconds))
+        originals = select_measurements(market, sorted(measured_seconds))
+        self.measurements = {offset: market.revise_measurement(item) for offset, item in originals.items()}
+        self.revised_measurements = {item for offset, item in self.measurements.items() if item != originals[offset]}
         self.baseline = expand_measurements(self.measurements, period_seconds) | imported
         self.deviations: defaultdict[int, int] = defaultdict(int)
         instructed_seconds: set[int] = set()
@@ -103,7 +105,8 @@ def find_offline_batteries(registry: Registry, market: Market) -> dict[int, Offl
     battery_counts: defaultdict[int, int] = defaultdict(int)
     for battery in registry.batteries:
         battery_counts[battery.region_index] += battery.is_enrolled(start_s + period_seconds - 1)
-    allowances = {region: count // 10 for region, count in battery_counts.items()}
+    divisor = 1 if registry.get_ruleset().has_own_use_rule else 10
+    allowances = {region: count // divisor for region, count in battery_counts.items()}
     offline: dict[int, OfflineBattery] = {}
     for time_ms, listed in market.offline_lists:
         offset_ms = max(0, time_ms - 1000 * start_s)

@@ -30,6 +30,8 @@ class _Claim:
     batteries: frozenset[int]
     own_use_w: dict[int, int]
     """By battery index, for the offline ones."""
+    is_revised: bool
+    """Whether it is compared with corrected readings."""
     verdict: Verdict = "match"
     is_final: bool = False
     energies: dict[int, dict[int, int]] = field(default_factory=dict)
@@ -68,7 +70,10 @@ def _list_claims(replay: Replay) -> list[_Claim]:
         plan, batteries = inputs.get_region(region).plan, frozenset(batteries_by_region[region])
         own_use_w = {index: offline[index].own_use_w for index in batteries & offline.keys()}
         offsets = {measurement: offset for offset, measurement in plan.measurements.items()} if plan else {}
-        claims += [_Claim(region, item, inputs.start_s + offset, batteries, own_use_w) for item, offset in offsets.items()]
+        revised = plan.revised_measurements if plan else set()
+        claims += [
+            _Claim(region, item, inputs.start_s + offset, batteries, own_use_w, item in revised) for item, offset in offsets.items()
+        ]
     return claims
 
 
@@ -97,7 +102,8 @@ def _add_readings(replay: Replay, claims: list[tuple[_Claim, set[int]]], is_time
                 and inputs.start_s + second in claim.energies
                 and inputs.registry.batteries[battery_index].region_index not in instructed_regions
             ):
-                claim.energies[inputs.start_s + second].setdefault(battery_index, energy)
+                value = replay.corrections.correct_energy(battery_index, second, energy) if claim.is_revised else energy
+                claim.energies[inputs.start_s + second].setdefault(battery_index, value)
 
 
 def _compare_claims(

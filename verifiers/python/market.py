@@ -45,7 +45,12 @@ class RegionMarket:
     segments: list[BaselineSegment] = field(default_factory=list)
     measurements: list[tuple[int, Measurement]] = field(default_factory=list)
     """In journal order, each with the offset of the second in which it was journaled, or 0."""
+    revisions: dict[Measurement, tuple[int, int]] = field(default_factory=dict)
+    """By original measurement, the seal number and the power of its latest revision."""
     ladder: list[Pair] | None = None
+
+    def revise_measurement(self, original: Measurement) -> Measurement:
+        return original._replace(power_w=self.revisions[original][1]) if original in self.revisions else original
 
 
 def _read_segment(reader: RecordReader) -> tuple[int, BaselineSegment]:
@@ -96,6 +101,7 @@ class Market:
         self.is_closed = False
         """Whether the entries of revision 0 have been applied."""
         self.meter_corrections: list[MeterCorrection] = []
+        self.measurement_revision_count = 0
         self.system_price: int | None = None
         self.offline_lists: list[tuple[int, list[tuple[int, int]]]] = []
         """The time_ms of each entry, and the index and own use of each of its batteries."""
@@ -127,6 +133,8 @@ class Market:
             correction = read_correction(caller, reader, entry.payload)
             if self._ruleset.has_baseline_rule:
                 self.meter_corrections.append(correction)
+        elif header.entry_type == EntryType.MEASUREMENT_REVISION:
+            self._apply_revision(reader)
         elif header.entry_type == EntryType.SYSTEM_PRICE:
             self.system_price = reader.read_i64()
         else:
@@ -146,6 +154,16 @@ class Market:
                 measurements.append((max(0, offset), measurement))
         elif fixing_index != NOT_FIXED and (entry.header.index < fixing_index or (offset < 0 and not measurements)):
             measurements[:] = [(0, measurement)]
+
+    def _apply_revision(self, reader: RecordReader) -> None:
+        seal_number = reader.read_i64()
+        rows = reader.read_list(lambda: (*_read_measurement(reader), check_range("revised_w", reader.read_i64(), -MAX_W, MAX_W)))
+        check_range("count of rows", len(rows), 1, 1000)
+        for region, original, revised_w in rows if self._ruleset.has_own_use_rule else []:
+            revisions = self.regions[region].revisions
+            if original not in revisions or revisions[original][0] <= seal_number:
+                revisions[original] = seal_number, revised_w
+                self.measurement_revision_count += 1
 
     def _get_fixing_index(self, region: int) -> int:
         return self._schedules[region].fixing_index

@@ -72,12 +72,15 @@ class PeriodInputs:
         """By battery and second, the shard, energy and instruction index of each counted early reading."""
         self.duplicate_count = 0
 
-    def create_corrected(self, corrections: MeterCorrections) -> "PeriodInputs":
-        """Return these inputs without readings, for the sums of corrected values."""
-        corrected = copy.copy(self)
-        corrected.corrections = corrections
-        corrected._clear_readings()
-        return corrected
+    def copy_without_readings(self, corrections: MeterCorrections) -> "PeriodInputs":
+        inputs = copy.copy(self)
+        inputs.corrections = corrections
+        inputs._clear_readings()
+        return inputs
+
+    @property
+    def ranks_readings_by_time(self) -> bool:
+        return self.ruleset.has_own_use_rule and self.registry.is_rebalanced
 
     def get_region(self, region_index: int) -> RegionInputs:
         if region_index not in self._regions:
@@ -102,7 +105,7 @@ class PeriodInputs:
         return start_s - grace_s - self.start_s, end_s + grace_s - self.start_s
 
     def count_readings(self, entry: Entry) -> None:
-        shard, totals = entry.header.journal - 1, self.get_totals()
+        shard, totals = 0 if self.ranks_readings_by_time else entry.header.journal - 1, self.get_totals()
         shards, region_indexes, battery_count = totals.shards, totals.region_indexes, len(totals.shards)
         batteries, checks_eligibility = self.registry.batteries, self.ruleset.is_version_2
         allowance_j = METER_STEP_J if self.ruleset.has_baseline_rule else 0

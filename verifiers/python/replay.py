@@ -13,6 +13,7 @@ from encoding import check_range, get_member, parse_decimal, parse_json_object
 from entries import (
     DISPATCH_JOURNAL,
     NO_PERIOD,
+    Entry,
     EntryType,
     Header,
     Seal,
@@ -48,6 +49,7 @@ class Replay:
     input_files: dict[str, Path]
     """By name in the bundle, the files from which `closing_range` and `inputs` were computed."""
     ruleset_change: RulesetChange | None
+    corrections: MeterCorrections
 
 
 def _replay_closing_range(bundle: Bundle, seal: Seal) -> ClosingRange:
@@ -118,18 +120,21 @@ def _create_inputs(bundle: Bundle, loader: _RegistryLoader, closing: ClosingRang
         return PeriodInputs(loader.registry, closing.state)
 
 
-def _count_corrected_readings(bundle: Bundle, inputs: PeriodInputs, ranges: list[JournalRange]) -> PeriodInputs:
-    """Return `inputs` unless the period has meter corrections, and otherwise count all readings again."""
-    corrections = MeterCorrections(inputs.market.meter_corrections, inputs.registry)
-    if not corrections.rows_by_battery:
-        return inputs
-    corrected = inputs.create_corrected(corrections)
+def _count_readings_again(
+    bundle: Bundle, inputs: PeriodInputs, ranges: list[JournalRange], corrections: MeterCorrections
+) -> PeriodInputs:
+    """Return a copy of `inputs` that has counted the readings of `ranges` from the start."""
+    counted = inputs.copy_without_readings(corrections)
+    unordered_entries: list[Entry] = []
+    visitor = unordered_entries.append if inputs.ranks_readings_by_time else counted.count_readings
     for number in sorted({item.seal_number for item in ranges}):
         seal = bundle.read_seal(number)
         for journal, headers in enumerate(bundle.read_ranges(seal)):
             if journal != DISPATCH_JOURNAL:
-                bundle.visit_entries(seal, headers, inputs.registry.period, corrected.count_readings)
-    return corrected
+                bundle.visit_entries(seal, headers, inputs.registry.period, visitor)
+    for entry in sorted(unordered_entries, key=lambda item: item.header.time_ms):
+        counted.count_readings(entry)
+    return counted
 
 
 def _check_members(path: str, published: object, computed: object) -> None:
@@ -201,6 +206,7 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
             require(seal is not last_seal, f"statement.json: seal {seal.number} yields no revision of period {period}")
             continue
         loader.advance_registry(seal)
+        revision_count, duplicate_count = inputs.market.measurement_revision_count, inputs.duplicate_count
         headers_by_seal = [bundle.read_ranges(input_seal) for input_seal in unapplied_seals]
         for input_seal, headers_by_journal in zip(unapplied_seals, headers_by_seal):
             bundle.visit_entries(input_seal, headers_by_journal[DISPATCH_JOURNAL], period, inputs.market.apply_entry)
@@ -212,7 +218,12 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
                     bundle.visit_entries(input_seal, headers, period, inputs.count_readings)
         unapplied_seals.clear()
         inputs.market.is_closed = True
-        corrected = _count_corrected_readings(bundle, inputs, ranges)
+        if inputs.market.measurement_revision_count > revision_count or (
+            inputs.ranks_readings_by_time and inputs.duplicate_count > duplicate_count
+        ):
+            inputs = _count_readings_again(bundle, inputs, ranges, inputs.corrections)
+        corrections = MeterCorrections(inputs.market.meter_corrections, inputs.registry)
+        corrected = _count_readings_again(bundle, inputs, ranges, corrections) if corrections.rows_by_battery else inputs
         with prefix_errors("statement.json"):
             revision = build_revision(corrected, inputs, seal, ranges, revision)
         pence_by_region = {region["region_id"]: int(region["net_pence"]) for region in revision.document["regions"]}
@@ -232,4 +243,4 @@ def replay_bundle(bundle: Bundle, earlier: Replay | None = None) -> Replay:
     input_files = {name: bundle.directory / name for name in input_names}
     headers = bundle.read_ranges(last_seal)[DISPATCH_JOURNAL]
     change = earlier.ruleset_change if earlier else find_ruleset_change(inputs.registry, closing.state)
-    return Replay(period, revision, summaries, last_seal, headers, closing, inputs, ranges, input_files, change)
+    return Replay(period, revision, summaries, last_seal, headers, closing, inputs, ranges, input_files, change, corrections)

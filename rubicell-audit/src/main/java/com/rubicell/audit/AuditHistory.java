@@ -1,5 +1,6 @@
 package com.rubicell.audit;
 
+import java.util.stream.Collectors;
 import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.Seal;
@@ -149,15 +150,19 @@ final class AuditHistory {
         .toList();
   }
 
-  /** Replaces any earlier verdict on the same claim. */
-  void recordJudgement(BaselineAudit.Judgement judgement) {
-    mismatchedBaselines.remove(judgement.claim());
-    openBaselines.remove(judgement.claim());
-    if (judgement.verdict() == BaselineAudit.Verdict.MISMATCH) {
-      mismatchedBaselines.add(judgement.claim());
-    }
-    if (!judgement.isFinal()) {
-      openBaselines.add(judgement.claim());
+  /** Replaces the earlier verdicts of the judged periods, whose claims may have been revised. */
+  void recordJudgements(List<BaselineAudit.Judgement> judgements) {
+    Set<Long> judgedPeriods =
+        judgements.stream().map(item -> item.claim().period()).collect(Collectors.toSet());
+    mismatchedBaselines.removeIf(claim -> judgedPeriods.contains(claim.period()));
+    openBaselines.removeIf(claim -> judgedPeriods.contains(claim.period()));
+    for (BaselineAudit.Judgement judgement : judgements) {
+      if (judgement.verdict() == BaselineAudit.Verdict.MISMATCH) {
+        mismatchedBaselines.add(judgement.claim());
+      }
+      if (!judgement.isFinal()) {
+        openBaselines.add(judgement.claim());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package com.rubicell.audit;
 
+import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.rubicell.attestation.AttestationException;
@@ -334,13 +335,13 @@ final class Auditor {
     history.addBundle(bundle, check);
     history.getFindings().addAll(findings);
     recordMeterCorrections(bundle);
-    judgements.forEach(history::recordJudgement);
+    history.recordJudgements(judgements);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
   }
 
   /**
-   * Judges the measured baselines of a new period. After a correction it judges again those that
+   * Judges the measured baselines of a new period, and revised ones. After a correction it judges again those that
    * lacked or contradicted that period's readings.
    */
   private List<BaselineAudit.Judgement> checkBaselines(
@@ -351,12 +352,13 @@ final class Auditor {
             new BundleReplay(bundleDirectory, Verification.getDefaultThreadCount()), bundle);
     LongFunction<Optional<BaselineAudit.Source>> sourceFinder =
         other -> other == period ? Optional.of(source) : downloadLatestRevision(client, other);
-    List<Long> claimPeriods =
-        !periods.containsKey(period)
-            ? List.of(period)
-            : bundle.statement().revision() > 0
-                ? history.listOpenBaselinePeriods(period)
-                : List.of();
+    var claimPeriods = new TreeSet<Long>();
+    if (periods.containsKey(period) && bundle.statement().revision() > 0) {
+      claimPeriods.addAll(history.listOpenBaselinePeriods(period));
+    }
+    if (!periods.containsKey(period) || bundle.inputs().market().hasMeasurementRevisions()) {
+      claimPeriods.add(period);
+    }
     var judgements = new ArrayList<BaselineAudit.Judgement>();
     try {
       for (long claimPeriod : claimPeriods) {

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Registry;
@@ -367,7 +368,7 @@ final class CommandProcessor {
           RestrictionParts _,
           RefusedAttempts _ ->
           role == NodeRole.API;
-      case StatementDigest _ -> role == NodeRole.SETTLER;
+      case StatementDigest _, MeasurementRevision _ -> role == NodeRole.SETTLER;
       case ArchiveProgress progress ->
           role == NodeRole.SETTLER && progress.settlerIndex() == source.index();
       case KeyAnnouncement _ -> true;

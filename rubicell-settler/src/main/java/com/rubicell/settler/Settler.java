@@ -1,5 +1,7 @@
 package com.rubicell.settler;
 
+import com.rubicell.verifier.replay.StoreSettlement;
+import com.rubicell.verifier.replay.MeasurementReviser;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.dispatch.request.DispatchClient;
@@ -221,6 +223,15 @@ public final class Settler {
             CORRECTION_POLL_INTERVAL,
             deferUntil(store::isCaughtUp, corrections::publishCorrections));
     startLoop("corrections", loop, () -> loop.findFailure().or(corrections::findFailure));
+    var reviser =
+        new MeasurementReviser(
+            new StoreSettlement(store.getDirectory(), store::resolveFile, /* threadCount= */ 1),
+            context.getSettings().periodSeconds());
+    startLoop(
+        "measurements",
+        deferUntil(
+            store::isCaughtUp,
+            new MeasurementTask(store.getDirectory(), catalog, reviser, journalWriter)));
   }
 
   private void startStorage() {

@@ -85,7 +85,7 @@ final class ReadingChecker {
   /**
    * Records a second value of an acknowledged reading. Only a batch that is not early may hold it,
    * and only if the acknowledged value was early. So may a shard that the acknowledged value
-   * missed.
+   * missed, where {@link StatementChecker} requires that it does not count.
    */
   void recordAlteredCopy(Reading copy) {
     var key = new ReadingKey(copy.batteryId(), copy.second());
@@ -94,6 +94,10 @@ final class ReadingChecker {
     if (journalId != null && !finalKeys.contains(new JournaledKey(journalId, key))) {
       replacementReadings.add(copy);
     }
+  }
+
+  boolean isAlteredCopy(Reading reading) {
+    return alteredCopies.contains(reading);
   }
 
   boolean isAwaitingCommit(Reading reading) {

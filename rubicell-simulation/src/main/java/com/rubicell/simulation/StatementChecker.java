@@ -1,5 +1,6 @@
 package com.rubicell.simulation;
 
+import com.rubicell.simulation.CountedValues.Totals;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
@@ -15,10 +16,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
@@ -29,30 +29,24 @@ import org.apache.commons.io.file.PathUtils;
  * last revision from its bundle.
  */
 final class StatementChecker {
-  /** Under the other algorithms, the first reading in a batch counts even if it is early. */
-  private static final Set<String> RANKING_ALGORITHMS =
-      Set.of("pay-as-instructed/4", "pay-as-instructed/5", "gb-balancing/3", "gb-balancing/4");
-
-  private record Totals(long readingCount, long joules) {
-    static final Totals ZERO = new Totals(0, 0);
-
-    Totals add(Totals other) {
-      return new Totals(readingCount + other.readingCount, joules + other.joules);
-    }
-  }
-
-  private record ReadingKey(String batteryId, long second) {}
-
-  /** {@code rank} is the journal id of an early value, and otherwise 0. The lowest counts. */
-  private record RankedValue(int rank, long joules) {}
-
   private final RunContext context;
   private final SimulatedCluster cluster;
-  private final Map<Long, Totals> sealedTotalsByPeriod = new HashMap<>();
-  private final Map<ReadingKey, RankedValue> countedValueByKey = new HashMap<>();
 
-  /** What a period's totals gain if the values that outrank early ones count instead. */
-  private final Map<Long, Totals> replacementTotalsByPeriod = new HashMap<>();
+  /** Up to {@code pay-as-instructed/3} and {@code gb-balancing/2}. */
+  private final CountedValues firstSealedValues = new CountedValues((_, _) -> 0);
+
+  /** Under {@code pay-as-instructed/4} and {@code gb-balancing/3}. */
+  private final CountedValues regularFirstValues =
+      new CountedValues(Comparator.comparingInt(value -> value.isEarly() ? value.journalId() : 0));
+
+  /**
+   * Promise P3, whichever shards hold the values. A battery alters a reading only after its
+   * acknowledgement, so this order needs no entry's time to find the first value.
+   */
+  private final CountedValues firstAcknowledgedValues =
+      new CountedValues(
+          Comparator.comparing(CountedValues.Value::isEarly)
+              .thenComparing(CountedValues.Value::isAltered));
 
   private final Map<Long, SettledStatement> latestByPeriod = new TreeMap<>();
 
@@ -121,13 +115,7 @@ final class StatementChecker {
             return; // Its revision may be deferred. A run with such periods requests it for the
             // last seal.
           }
-          Totals expected =
-              sealedTotalsByPeriod
-                  .getOrDefault(period, Totals.ZERO)
-                  .add(
-                      RANKING_ALGORITHMS.contains(latest.statement().ruleset().version())
-                          ? replacementTotalsByPeriod.getOrDefault(period, Totals.ZERO)
-                          : Totals.ZERO);
+          Totals expected = selectValues(latest.statement()).getTotals(period);
           var actual =
               new Totals(
                   latest.statement().readings().counted(), latest.statement().energy().meteredJ());
@@ -145,19 +133,26 @@ final class StatementChecker {
         });
   }
 
+  private CountedValues selectValues(Statement statement) {
+    return switch (statement.ruleset().version()) {
+      case "pay-as-instructed/5", "gb-balancing/4" -> firstAcknowledgedValues;
+      case "pay-as-instructed/4", "gb-balancing/3" -> regularFirstValues;
+      default -> firstSealedValues;
+    };
+  }
+
   private void addSealedBatch(Entry entry) {
-    int rank = cluster.readingChecker.isEarlyBatch(entry) ? entry.header().journalId() : 0;
-    long period = entry.header().period();
+    boolean isEarly = cluster.readingChecker.isEarlyBatch(entry);
     for (Reading reading : cluster.readingChecker.decodeReadings(entry)) {
-      var key = new ReadingKey(reading.batteryId(), reading.second());
-      var value = new RankedValue(rank, reading.energyJoules());
-      RankedValue counted = countedValueByKey.putIfAbsent(key, value);
-      if (counted == null) {
-        sealedTotalsByPeriod.merge(period, new Totals(1, value.joules()), Totals::add);
-      } else if (rank < counted.rank()) {
-        countedValueByKey.put(key, value);
-        replacementTotalsByPeriod.merge(
-            period, new Totals(0, value.joules() - counted.joules()), Totals::add);
+      var value =
+          new CountedValues.Value(
+              reading.energyJoules(),
+              isEarly,
+              cluster.readingChecker.isAlteredCopy(reading),
+              entry.header().journalId());
+      for (CountedValues values :
+          List.of(firstSealedValues, regularFirstValues, firstAcknowledgedValues)) {
+        values.addValue(entry.header().period(), reading, value);
       }
     }
   }

@@ -1,5 +1,6 @@
 package com.rubicell.audit;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -29,9 +30,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AuditAlarmTest {
   private static final long START_SECOND = PERIOD * 1800;
 
-  private final SyntheticPublisher publisher;
+  private final Path root;
+  private SyntheticPublisher publisher;
 
   AuditAlarmTest(@TempDir Path root) throws IOException {
+    this.root = root;
     publisher = new SyntheticPublisher(root, Ruleset.createDefault(4, 60));
   }
 
@@ -83,6 +86,26 @@ class AuditAlarmTest {
     publisher.publishPeriods(PERIOD + 2);
 
     result = publisher.runAudit();
+    assertEquals(lastExitCode, result.exitCode(), result.output());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000, 1, 0", "1000, 0, 0, 1"})
+  void judgesTheRevisionOfAMeasurementInItsPlace(
+      long watts, long revisedWatts, int firstExitCode, int lastExitCode) throws IOException {
+    publisher.close();
+    publisher = new SyntheticPublisher(root.resolve("own-use"), Ruleset.createDefault(5, 60));
+    publisher.journals.appendBooking("earlier", (START_SECOND + 1700) * 1000, 5000, 10, 0);
+    publishMeasurement(watts);
+    assertEquals(firstExitCode, publisher.runAudit().exitCode());
+
+    var original = new Measurement(0, watts, START_SECOND + 20, START_SECOND + 30);
+    publisher.journals.appendEntry(
+        new MeasurementRevision(
+            "settler", PERIOD + 1, 2, List.of(new MeasurementRevision.Row(original, revisedWatts))));
+    publisher.publishPeriods(PERIOD + 2);
+
+    AuditResult result = publisher.runAudit();
     assertEquals(lastExitCode, result.exitCode(), result.output());
   }
 

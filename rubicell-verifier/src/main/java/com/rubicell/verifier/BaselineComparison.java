@@ -1,10 +1,11 @@
 package com.rubicell.verifier;
 
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.settlement.period.MeterCorrections;
 import static java.util.Objects.requireNonNull;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.reading.ReadingBatch;
-import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.period.AssessmentPlan;
 import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.period.PeriodInputs;
@@ -27,8 +28,6 @@ import java.util.function.LongFunction;
 
 /** Compares claims of one statement with the readings of the batteries that its regions have. */
 final class BaselineComparison {
-  private static final int NO_POSITION = -1;
-
   private final PeriodInputs inputs;
   private final LongFunction<Optional<Source>> sourceFinder;
 
@@ -43,18 +42,13 @@ final class BaselineComparison {
     this.sourceFinder = sourceFinder;
     PeriodFleet fleet = inputs.fleet();
     AssessmentPlan plan = inputs.assessmentPlan().orElseThrow();
-    positions = new int[fleet.getBatteryCount()];
-    Arrays.fill(positions, NO_POSITION);
     batteryCounts = new int[fleet.regionIds().size()];
+    positions = fleet.rankExpectedBatteries(batteryCounts);
     for (int battery = 0; battery < positions.length; battery++) {
-      int region = fleet.regionIndexes()[battery];
-      if (fleet.expectedReadingCounts()[battery] > 0) {
-        positions[battery] = batteryCounts[region]++;
-        if (plan.isEverOffline(battery)) {
-          ownUseByRegionAndPosition
-              .computeIfAbsent(region, _ -> new HashMap<>())
-              .put(positions[battery], plan.getOwnUseWatts(battery));
-        }
+      if (positions[battery] != PeriodFleet.NO_POSITION && plan.isEverOffline(battery)) {
+        ownUseByRegionAndPosition
+            .computeIfAbsent(fleet.regionIndexes()[battery], _ -> new HashMap<>())
+            .put(positions[battery], plan.getOwnUseWatts(battery));
       }
     }
   }
@@ -68,7 +62,7 @@ final class BaselineComparison {
     int[][] batteries = new int[batteryCounts.length][];
     Arrays.setAll(batteries, region -> new int[batteryCounts[region]]);
     for (int battery = 0; battery < positions.length; battery++) {
-      if (positions[battery] != NO_POSITION) {
+      if (positions[battery] != PeriodFleet.NO_POSITION) {
         batteries[inputs.fleet().regionIndexes()[battery]][positions[battery]] = battery;
       }
     }
@@ -103,13 +97,14 @@ final class BaselineComparison {
           }
           Map<Integer, List<Target>> targetsByRegion = new HashMap<>();
           for (Claim claim : periodClaims) {
-            BitSet instructedRegions = listInstructedRegions(source.bundle().inputs(), claim);
+            BitSet instructedRegions = source.bundle().inputs().listInstructedRegions(claim.startS(), claim.endS());
             if (instructedRegions.get(getRegionIndex(claim))) {
               instructedClaims.add(claim);
             }
             targetsByRegion
                 .computeIfAbsent(getRegionIndex(claim), _ -> new ArrayList<>())
-                .add(new Target(requireNonNull(evidenceByClaim.get(claim)), instructedRegions));
+                .add(new Target(requireNonNull(evidenceByClaim.get(claim)), instructedRegions,
+ isRevised(claim) ? source.bundle().inputs().meterCorrections() : MeterCorrections.NONE));
           }
           readPeriod(source, targetsByRegion, isTimely);
         });
@@ -131,7 +126,7 @@ final class BaselineComparison {
   }
 
   /** The readings of a battery that was then in one of {@code instructedRegions} are left out. */
-  private record Target(BaselineEvidence evidence, BitSet instructedRegions) {}
+  private record Target(BaselineEvidence evidence, BitSet instructedRegions, MeterCorrections corrections) {}
 
   private void readPeriod(
       Source source, Map<Integer, List<Target>> targetsByRegion, boolean isTimely) {
@@ -157,7 +152,7 @@ final class BaselineComparison {
     List<Target> targets = List.of();
     for (int offset = 0; offset < batch.getReadingCount() && !batch.isEarly(); offset++) {
       int battery = batch.getBatteryIndexes()[offset];
-      if (battery >= positions.length || positions[battery] == NO_POSITION) {
+      if (battery >= positions.length || positions[battery] == PeriodFleet.NO_POSITION) {
         continue;
       }
       if (inputs.fleet().regionIndexes()[battery] != currentRegion) {
@@ -174,26 +169,18 @@ final class BaselineComparison {
               .addReading(
                   positions[battery],
                   startSecond + batch.getSecondOffsets()[offset],
-                  batch.getEnergyJoules()[offset]);
+target.corrections().correctEnergy(battery, batch.getSecondOffsets()[offset], batch.getEnergyJoules()[offset]));
         }
       }
     }
   }
 
-  private static BitSet listInstructedRegions(PeriodInputs source, Claim claim) {
-    PeriodInterval interval = source.interval();
-    long fromMillis = interval.toMillis(interval.clampToOffset(claim.startS()));
-    long toMillis = interval.toMillis(interval.clampToOffset(claim.endS()));
-    var regions = new BitSet();
-    for (int region = 0; region < source.schedules().size(); region++) {
-      regions.set(
-          region,
-          source.schedules().get(region).instructions().stream()
-              .anyMatch(
-                  instruction ->
-                      !instruction.isCease() && instruction.isInForceDuring(fromMillis, toMillis)));
-    }
-    return regions;
+  /** The leader measured the original values, and only a settler's revision has corrected ones. */
+  private boolean isRevised(Claim claim) {
+    int region = getRegionIndex(claim);
+    var measurement = new Measurement(region, claim.powerW(), claim.startS(), claim.endS());
+    return inputs.assessmentPlan().orElseThrow().getBaseline(region).getSteps().stream()
+        .anyMatch(step -> step.isRevised() && step.measurement().equals(measurement));
   }
 
   private int getRegionIndex(Claim claim) {

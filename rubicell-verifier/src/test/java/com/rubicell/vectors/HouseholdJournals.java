@@ -129,7 +129,10 @@ public final class HouseholdJournals {
     if (output == Output.NEAR_LEVEL) {
       int[] batteries = random.ints(2, 0, batteryCount).toArray();
       int[] ownUseWatts = random.ints(hasOwnUseRule ? 2 : 0, -6000, 6000).toArray();
-      journals.appendEntry(new OfflineBatteries(CALLER, PERIOD, batteries, ownUseWatts));
+      // A smaller region could be wholly offline, and would then have no late reading.
+      if (!hasOwnUseRule || batteryCount > 2) {
+        journals.appendEntry(new OfflineBatteries(CALLER, PERIOD, batteries, ownUseWatts));
+      }
       if (hasOwnUseRule && arrival == Arrival.IN_CORRECTIONS && batteryCount > 2) {
         IntStream.of(batteries).forEach(punctualBatteries::add);
       }

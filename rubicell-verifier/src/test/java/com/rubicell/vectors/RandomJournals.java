@@ -1,5 +1,6 @@
 package com.rubicell.vectors;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 
 import com.rubicell.journal.Entry;
@@ -59,6 +60,7 @@ public final class RandomJournals {
   private final SyntheticJournals journals;
   private final List<Integer> shardByBattery = new ArrayList<>();
   private final List<Long> instructionIndexes = new ArrayList<>(List.of(0L));
+  private final List<MeasuredBaseline> measuredBaselines = new ArrayList<>();
   private final boolean prefersGbBalancing;
 
   /** A version of {@code pay-as-instructed}. From 4 on, {@code gb-balancing} has one less. */
@@ -66,6 +68,7 @@ public final class RandomJournals {
 
   private RulesetTimeline rulesets = new RulesetTimeline();
   private boolean hasHouseholds;
+  private boolean hasRevisions;
   private boolean hasRebalance;
   private boolean isRebalanced;
 
@@ -141,6 +144,14 @@ public final class RandomJournals {
     generator.writeRanges();
   }
 
+  /** Like {@link #writeOwnUseJournals}, with a rebalance and measurement revisions. */
+  public static void writeRevisedJournals(long seed, Consumer<Entry> consumer) {
+    var generator = new RandomJournals(seed, 5, 5, consumer);
+    generator.hasRebalance = true;
+    generator.hasRevisions = true;
+    generator.writeRanges();
+  }
+
   private void writeRanges() {
     enrolBatteries();
     for (int seal = 0; seal < SEAL_COUNT; seal++) {
@@ -193,6 +204,9 @@ public final class RandomJournals {
   private void writeEvent() {
     if (hasHouseholds && random.nextInt(4) == 0) {
       changeHouseholds();
+    }
+    if (hasRevisions && !measuredBaselines.isEmpty() && random.nextInt(4) == 0) {
+      reviseMeasurements();
     }
     long futurePeriod = getCurrentPeriod() + random.nextInt(1, 4);
     int[] batteries = {random.nextInt(shardByBattery.size())};
@@ -247,12 +261,25 @@ public final class RandomJournals {
   }
 
   private void writeMeasuredBaseline(long period) {
-    journals.appendEntry(
+    measuredBaselines.add(
         new MeasuredBaseline(
             CALLER,
             period,
             IntStream.rangeClosed(0, drawRegion())
                 .mapToObj(region -> new MeasuredBaseline.Measurement(region, drawWatts(), 0, 10))
+                .toList()));
+    journals.appendEntry(measuredBaselines.getLast());
+  }
+
+  private void reviseMeasurements() {
+    MeasuredBaseline baseline = selectValue(measuredBaselines);
+    journals.appendEntry(
+        new MeasurementRevision(
+            "settler",
+            baseline.period(),
+            random.nextInt(3),
+            baseline.regions().stream()
+                .map(original -> new MeasurementRevision.Row(original, drawWatts()))
                 .toList()));
   }
 

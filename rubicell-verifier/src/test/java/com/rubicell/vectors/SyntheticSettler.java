@@ -1,5 +1,8 @@
 package com.rubicell.vectors;
 
+import com.rubicell.verifier.replay.MeasurementReviser;
+import com.rubicell.verifier.replay.LatestRevisions;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
@@ -24,6 +27,8 @@ public final class SyntheticSettler {
   private final RangeSpool spool;
   private final StoreSettlement settlement;
   private final List<MerkleFrontier> treeBySeal = new ArrayList<>(List.of(MerkleFrontier.EMPTY));
+  private int periodSeconds;
+  private long lastRevisedSeal;
 
   public SyntheticSettler(Path storeDirectory, int threadCount) throws IOException {
     this.storeDirectory = storeDirectory;
@@ -56,10 +61,23 @@ public final class SyntheticSettler {
       for (List<Long> periods : List.of(prepared.closedPeriods(), prepared.revisedPeriods())) {
         for (long period : periods) {
           statements.add(settlement.settlePeriod(sealNumber, period));
+          periodSeconds = statements.getLast().statement().periodSeconds();
         }
       }
     }
     return statements;
+  }
+
+  /** Returns the entries that a settler journals after the seals since the last call. */
+  public List<MeasurementRevision> reviseMeasurements() {
+    var reviser = new MeasurementReviser(settlement, periodSeconds);
+    LatestRevisions revisions = reviser.readRevisions(treeBySeal.size() - 1);
+    List<MeasurementRevision> entries =
+        reviser.listAffectedPeriods(lastRevisedSeal, revisions).stream()
+            .flatMap(period -> reviser.reviseMeasurements(period, revisions).stream())
+            .toList();
+    lastRevisedSeal = revisions.sealNumber();
+    return entries;
   }
 
   /** As {@link #writeBundle}, but with links to the store's files, for revision 0. */

@@ -16,7 +16,7 @@ public final class VectorWriter {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length < 2) {
       System.err.println(
-          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-|rebalanced-|own-use-|offline-]SEED...");
+          "Usage: write-vectors OUTPUT_DIRECTORY pay-as-instructed[-2|-4]|gb-balancing[-2|-3]|peak-COUNT-SECONDS|[spans-|reversals-|baselines-|homes-|corrections-|rebalanced-|own-use-|revised-|offline-]SEED...");
       System.exit(2);
     }
     for (String name : List.of(arguments).subList(1, arguments.length)) {
@@ -83,6 +83,9 @@ public final class VectorWriter {
       case String _ when name.startsWith("own-use-") ->
           RandomJournals.writeOwnUseJournals(
               Long.parseLong(name.substring("own-use-".length())), settler::appendEntry);
+      case String _ when name.startsWith("revised-") ->
+          RandomJournals.writeRevisedJournals(
+              Long.parseLong(name.substring("revised-".length())), settler::appendEntry);
       case String _ when name.startsWith("offline-") ->
           HouseholdJournals.writeJournals(
               Long.parseLong(name.substring("offline-".length())),

@@ -1,5 +1,8 @@
 package com.rubicell.verifier;
 
+import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.model.dispatch.Cut;
+import com.rubicell.model.dispatch.Seal;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -19,7 +22,6 @@ import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
@@ -299,23 +301,67 @@ class BaselineRuleTest {
     verifyWithBothVerifiers("revision 1");
   }
 
-  @Test
-  void countsTheFirstCommittedOfTwoValuesInDifferentShards() throws IOException {
-    startJournals(PAY_AS_INSTRUCTED.withVersion(5), 1);
+  /**
+   * The higher shard commits 1,000 J, and the lower one then 4,000 J. The first value is in a later
+   * seal if its shard did not answer for the period's own. Version 4 keeps its released result.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "5, false, false, 1000",
+    "5, true, false, 1000",
+    "5, false, true, 1000",
+    "5, true, true, 1000",
+    "4, false, false, 4000"
+  })
+  void countsTheFirstCommittedOfTwoValuesInDifferentShards(
+      int version, boolean areEarly, boolean isFirstSealedLater, long expectedJoules)
+      throws IOException {
+    startJournals(PAY_AS_INSTRUCTED.withVersion(version), 1);
     journals.addShard();
     journals.appendEntry(new ShardRebalance(CALLER, PERIOD, new int[] {0, 1}));
     for (int shard : new int[] {1, 0}) {
       var batch = new ReadingBatchBuilder();
       batch.addReading(0, 0, shard == 1 ? 1000 : 4000, 0);
       journals.advanceTime(START_MILLIS + (shard == 1 ? 2000 : 60_000));
-      journals.appendReadings(shard, PERIOD, batch.encode());
+      journals.appendReadings(shard, PERIOD, areEarly ? batch.encodeEarly() : batch.encode());
+    }
+    if (isFirstSealedLater) {
+      Seal seal = journals.cutJournals(PERIOD, /* reviseAll= */ false);
+      List<Cut> cuts = List.of(seal.cuts().get(0), seal.cuts().get(1), new Cut(2, 0, Digest.ZERO));
+      journals.appendEntry(
+          new Seal(1, Digest.ZERO, PERIOD, PERIOD, cuts, seal.periods(), false, seal.carriedStateDigest()));
+      SettledStatement first = settler.settleNewSeals().getLast();
+      assertEquals(4000, first.statement().energy().meteredJ());
+      // Makes the next seal list the period.
+      journals.appendEntry(new SystemPrice(CALLER, PERIOD, 0));
     }
     Statement statement = settlePeriod();
-
     assertEquals(1, statement.readings().duplicates());
-    KnownIssue.expectFailure(
-        "the value in the lower shard counts",
-        () -> assertEquals(1000, statement.energy().meteredJ()));
+    assertEquals(expectedJoules, statement.energy().meteredJ());
+
+    var batch = new ReadingBatchBuilder();
+    batch.addReading(0, 1, 7, 0);
+    journals.appendReadings(0, PERIOD, batch.encode());
+    assertEquals(expectedJoules + 7, settlePeriod().energy().meteredJ());
+    verifyWithBothVerifiers("revision 1");
+  }
+
+  /** Half of the homes are switched off, and the others deliver the whole deviation. */
+  @ParameterizedTest
+  @CsvSource({"4, 0", "5, 600"})
+  void chargesNothingForOfflineBatteriesBeyondATenth(int version, long expectedPence)
+      throws IOException {
+    startJournals(Ruleset.createDefault(version, 60), 10);
+    measureBaseline(10_000);
+    journals.appendEntry(
+        new OfflineBatteries(
+            CALLER, PERIOD, new int[] {5, 6, 7, 8, 9}, new int[] {1000, 1000, 1000, 1000, 1000}));
+    journals.appendBooking("a", START_MILLIS, 20_000, 60, PRICE);
+    batteryCount = 5;
+    appendReadings(60, (_, _) -> 3000);
+
+    assertEquals(expectedPence, settlePeriod().netPence());
+    verifyWithBothVerifiers("revision 0");
   }
 
   /** A later baseline applies once the booking that fixed the first one is cancelled. */

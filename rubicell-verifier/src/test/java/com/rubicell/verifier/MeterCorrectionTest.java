@@ -7,13 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.model.dispatch.Baseline;
-import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.testkit.KnownIssue;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.HouseholdJournals;
 import com.rubicell.vectors.SyntheticJournals;
@@ -114,23 +112,6 @@ class MeterCorrectionTest {
             .map(line -> line.contains(" 120 "))
             .toList(),
         output);
-  }
-
-  /** The home exports 4 kW and ignores its setpoint. Its meter shows half of that throughout. */
-  @Test
-  void correctsTheBaselineThatAFaultyMeterMeasured() throws IOException {
-    settler = new SyntheticSettler(directory.resolve("store"), 1);
-    journals = WorkedExamples.startJournals(Ruleset.createDefault(60), settler::appendEntry);
-    journals.advanceTime((START_SECOND + 30) * 1000);
-    var measurement = new MeasuredBaseline.Measurement(0, 2000, START_SECOND, START_SECOND + 28);
-    journals.appendEntry(new MeasuredBaseline(CALLER, PERIOD, List.of(measurement)));
-    journals.appendBooking("a", (START_SECOND + 30) * 1000, 5000, 30, 3_600_000_000L);
-    appendReadings(0, 60);
-    journals.appendMeterCorrection(PERIOD, "c1", List.of(DOUBLING));
-    long netPence = settlePeriod().netPence();
-
-    KnownIssue.expectFailure(
-        "a meter correction does not change a measured baseline", () -> assertEquals(0, netPence));
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ class PythonVerifierTest {
                         "corrections-",
                         "rebalanced-",
                         "own-use-",
+                        "revised-",
                         "offline-")
                     .map(prefix -> prefix + name));
   }

@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.fleet;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.ArchiveProgress;
@@ -88,6 +89,7 @@ public final class Registry {
           case RulesetWithdrawal withdrawal -> Optional.of(withdrawal.effectivePeriod());
           case StatementDigest statement ->
               Optional.of(statement.period() + "/" + statement.revision());
+          case MeasurementRevision revision -> Optional.of(Digest.compute(revision.encode()));
           case ArchiveProgress progress -> Optional.of(progress.settlerIndex());
           case KeyAnnouncement announcement ->
               Optional.of(announcement.signerName() + "/" + announcement.firstSeal());

@@ -86,7 +86,10 @@ public final class OfflineLister {
     var skippedOffsets = (BitSet) region.getReachableOffsets().clone();
     skippedOffsets.or(region.getVacatedOffsets());
     int batteryCount = region.getOffsetCount() - region.getVacatedOffsets().cardinality();
-    int remainingCount = batteryCount / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY;
+    int remainingCount =
+        ledger.hasOwnUseRule(period)
+            ? batteryCount
+            : batteryCount / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY;
     long endSecond = ledger.getPeriodStart(period + 1).getEpochSecond();
     int readCount = 0;
     for (int offset = skippedOffsets.nextClearBit(0);

@@ -126,6 +126,12 @@ public final class SealCoordinator implements StateMachine {
     return lastDelay.delay().missingShards().length;
   }
 
+  /** Returns whether the entry changes a baseline whose period may be over a day old at a seal. */
+  private boolean revisesOldMeasurement(EntryHeader header) {
+    return header.type() == DispatchEntryType.MEASUREMENT_REVISION.getNumber()
+        && lastSeal.lastClosedPeriod() - header.period() >= SECONDS_PER_DAY / settings.periodSeconds();
+  }
+
   @Override
   public void applyEntry(Entry entry) {
     lastAppliedHeader = entry.header();
@@ -133,7 +139,8 @@ public final class SealCoordinator implements StateMachine {
     carriedState.apply(entry);
     // Nobody would know that an approved correction waits for the end of the day.
     if (entry.header().type() == DispatchEntryType.REVISION_REQUEST.getNumber()
-        || entry.header().type() == DispatchEntryType.METER_CORRECTION.getNumber()) {
+        || entry.header().type() == DispatchEntryType.METER_CORRECTION.getNumber()
+        || revisesOldMeasurement(entry.header())) {
       revisionRequestIndex = entry.header().index();
     } else if (entry.header().type() == DispatchEntryType.SEAL.getNumber()) {
       Seal seal = RecordCodec.of(Seal.class).decode(entry.payload());

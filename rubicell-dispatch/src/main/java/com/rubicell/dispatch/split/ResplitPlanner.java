@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.split;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.FleetChangeStarter;
 import com.rubicell.dispatch.LeaderLog;
@@ -160,6 +161,7 @@ public final class ResplitPlanner {
           MeasuredBaseline _,
           IdleOutput _,
           PriceReset _,
+          MeasurementRevision _,
           OwnUseEntry _,
           ZoneSharesBatch _ -> {}
       default -> agenda.requestAllVisits();

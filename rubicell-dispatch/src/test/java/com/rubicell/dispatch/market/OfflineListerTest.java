@@ -1,5 +1,6 @@
 package com.rubicell.dispatch.market;
 
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -53,15 +54,15 @@ class OfflineListerTest {
   }
 
   @Test
-  void givesEachBatteryItsOwnUse() {
+  void listsEveryOfflineBatteryWithItsOwnUseUnderTheOwnUseRule() {
     setState(1, RegionAvailability.SLOW_LINK, IntStream.range(0, 20));
     fleet.applyOwnUse(
         new OwnUseEntry(
             List.of(OwnUseEntry.Region.encodeRows(0, new int[] {1}, new int[] {-700}, 1))));
 
     OfflineBatteries entry = createLister(fleet, 5).takeNextEntry(97_000).orElseThrow();
-    assertArrayEquals(new int[] {0, 2}, entry.batteryIndexes());
-    assertArrayEquals(new int[] {0, -700}, entry.ownUseWatts());
+    assertArrayEquals(IntStream.range(0, 20).map(i -> 2 * i).toArray(), entry.batteryIndexes());
+    assertArrayEquals(Arrays.copyOf(new int[] {0, -700}, 20), entry.ownUseWatts());
   }
 
   @Test

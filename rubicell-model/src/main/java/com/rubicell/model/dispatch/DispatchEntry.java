@@ -83,7 +83,8 @@ public sealed interface DispatchEntry
         OwnUseEntry,
         IdleOutput,
         ZoneSharesBatch,
-        PriceReset {
+        PriceReset,
+        MeasurementRevision {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

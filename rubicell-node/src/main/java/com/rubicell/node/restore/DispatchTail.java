@@ -1,5 +1,6 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
@@ -73,6 +74,7 @@ final class DispatchTail {
         switch (DispatchEntry.decode(entry).orElse(null)) {
           case Seal seal -> seal.number();
           case StatementDigest digest -> digest.sealNumber();
+          case MeasurementRevision revision -> revision.sealNumber();
           case ArchiveProgress progress -> progress.sealNumber();
           case null, default -> 0;
         };

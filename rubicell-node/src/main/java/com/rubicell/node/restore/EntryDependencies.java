@@ -1,5 +1,6 @@
 package com.rubicell.node.restore;
 
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -198,6 +199,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           Seal _,
           SealDelay _,
           StatementDigest _,
+          MeasurementRevision _,
           ArchiveProgress _,
           RevisionRequest _,
           KeyAnnouncement _,

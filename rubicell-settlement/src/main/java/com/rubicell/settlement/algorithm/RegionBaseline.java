@@ -12,8 +12,28 @@ public final class RegionBaseline {
   private final BitSet importedSeconds = new BitSet();
   private final List<Step> steps;
 
-  /** A measurement, and the offset of the first second to which it applies. */
-  public record Step(int startOffset, Measurement measurement) {}
+  /**
+   * A measurement, and the offset of the first second to which it applies.
+   *
+   * @param measurement {@code original}, with the power of its latest revision if it has one
+   */
+  public record Step(int startOffset, Measurement measurement, Measurement original) {
+    public Step(int startOffset, Measurement original) {
+      this(startOffset, original, original);
+    }
+
+    public Step withWatts(long watts) {
+      return new Step(
+          startOffset,
+          new Measurement(
+              original.regionIndex(), watts, original.startSecond(), original.endSecond()),
+          original);
+    }
+
+    public boolean isRevised() {
+      return !measurement.equals(original);
+    }
+  }
 
   /**
    * {@code segments} have points on whole seconds, and each overwrites its predecessors. The
@@ -60,10 +80,10 @@ public final class RegionBaseline {
       int startOffset = index == 0 ? 0 : candidate.startOffset();
       int firstOffset = measuredSeconds.nextSetBit(startOffset);
       if (firstOffset >= 0 && firstOffset < endOffset) {
-        if (!steps.isEmpty() && steps.getFirst().measurement().equals(candidate.measurement())) {
+        if (!steps.isEmpty() && steps.getFirst().original().equals(candidate.original())) {
           steps.removeFirst();
         }
-        steps.addFirst(new Step(firstOffset, candidate.measurement()));
+        steps.addFirst(new Step(firstOffset, candidate.measurement(), candidate.original()));
       }
       endOffset = Math.min(endOffset, startOffset);
     }

@@ -1,5 +1,6 @@
 package com.rubicell.settlement.period;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import com.rubicell.model.reading.ReadingBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,6 +41,22 @@ final class EarlyReadings {
   /** Neither instance's readings may be counted. */
   void addAll(EarlyReadings other) {
     batches.addAll(other.batches);
+  }
+
+  /** Returns whether two of the readings have the same battery and second. */
+  boolean hasRepetition() {
+    var keys = new LongOpenHashSet();
+    var readings = new ReadingBatch();
+    for (Batch batch : batches) {
+      readings.decode(batch.payload(), periodSeconds);
+      for (int i = 0; i < readings.getReadingCount(); i++) {
+        if (!keys.add(
+            (long) readings.getBatteryIndexes()[i] * periodSeconds + readings.getSecondOffsets()[i])) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   boolean areCounted() {

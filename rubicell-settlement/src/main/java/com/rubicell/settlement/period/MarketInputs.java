@@ -1,5 +1,7 @@
 package com.rubicell.settlement.period;
 
+import java.util.HashMap;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
@@ -38,6 +40,7 @@ public final class MarketInputs {
   private final List<DerivedBaseline> derivedBaselines = new ArrayList<>();
   private final List<MeterCorrection> meterCorrections = new ArrayList<>();
   private final List<OfflineList> offlineLists = new ArrayList<>();
+  private final Map<Measurement, RevisedPower> revisionByMeasurement = new HashMap<>();
   private final PeriodInterval interval;
   private final boolean hasBaselineRule;
   private final boolean hasOwnUseRule;
@@ -46,6 +49,8 @@ public final class MarketInputs {
 
   /** An offline entry and its time. */
   record OfflineList(long timeMillis, OfflineBatteries batteries) {}
+
+  private record RevisedPower(long sealNumber, long watts) {}
 
   /** Applies the period's market entries, which are in journal order. */
   MarketInputs(
@@ -72,6 +77,7 @@ public final class MarketInputs {
             baseline.regions().forEach(region -> addMeasurement(timeMillis, region));
         case MeasuredBaseline baseline when hasBaselineRule ->
             baseline.regions().forEach(region -> applyMeasurement(index, isBeforePeriod, region));
+        case MeasurementRevision revision when hasOwnUseRule -> applyRevision(revision);
         case BidOfferPrices prices ->
             prices
                 .regions()
@@ -92,6 +98,7 @@ public final class MarketInputs {
         || entryType == DispatchEntryType.METER_CORRECTION.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
+        || entryType == DispatchEntryType.MEASUREMENT_REVISION.getNumber()
         || isFinalAtClose(entryType)
         || entryType == DispatchEntryType.SYSTEM_PRICE.getNumber();
   }
@@ -108,6 +115,10 @@ public final class MarketInputs {
     return Collections.unmodifiableList(derivedBaselines);
   }
 
+  public boolean hasMeasurementRevisions() {
+    return !revisionByMeasurement.isEmpty();
+  }
+
   RegionBaseline createBaseline(int regionIndex) {
     var instructedSeconds = new BitSet();
     if (hasOwnUseRule) {
@@ -122,7 +133,7 @@ public final class MarketInputs {
     return new RegionBaseline(
         interval,
         baselineByRegion.getOrDefault(regionIndex, List.of()),
-        measurementsByRegion.getOrDefault(regionIndex, List.of()),
+        measurementsByRegion.getOrDefault(regionIndex, List.of()).stream().map(this::reviseStep).toList(),
         instructedSeconds);
   }
 
@@ -178,6 +189,20 @@ public final class MarketInputs {
           .computeIfAbsent(measurement.regionIndex(), _ -> new ArrayList<>())
           .add(new RegionBaseline.Step(startOffset, measurement));
     }
+  }
+
+  private void applyRevision(MeasurementRevision revision) {
+    for (MeasurementRevision.Row row : revision.rows()) {
+      revisionByMeasurement.merge(
+          row.original(),
+          new RevisedPower(revision.sealNumber(), row.watts()),
+          (earlier, later) -> later.sealNumber() < earlier.sealNumber() ? earlier : later);
+    }
+  }
+
+  private RegionBaseline.Step reviseStep(RegionBaseline.Step step) {
+    RevisedPower revised = revisionByMeasurement.get(step.original());
+    return revised == null ? step : step.withWatts(revised.watts());
   }
 
   private void applyBaseline(long entryIndex, Baseline baseline) {

@@ -113,6 +113,9 @@ public final class MeterCorrections {
   }
 
   private @Nullable AppliedRow findRow(int battery, int secondOffset) {
+    if (!correctedBatteries.get(battery)) {
+      return null;
+    }
     long second = startSecond + secondOffset;
     for (AppliedRow applied : rowsByBattery.getOrDefault(battery, List.of()).reversed()) {
       if (second >= applied.row().startSecond() && second < applied.row().endSecond()) {

@@ -25,6 +25,8 @@ public record PeriodFleet(
     int[] indexesSortedById,
     boolean isRebalanced) {
 
+  public static final int NO_POSITION = -1;
+
   static final int SHARD_BITS = 10;
 
   /** Returns a negative key for values that do not fit, whose readings take a slower path. */
@@ -40,6 +42,21 @@ public record PeriodFleet(
 
   public boolean mayHoldReadings(int shard, int batteryIndex) {
     return batteryIndex < getBatteryCount() && (isRebalanced || shards[batteryIndex] == shard);
+  }
+
+  /**
+   * Returns, by battery index, its rank among the batteries of its region that are expected to
+   * report, or {@link #NO_POSITION}.
+   *
+   * @param batteryCounts receives the number of those batteries, by region index
+   */
+  public int[] rankExpectedBatteries(int[] batteryCounts) {
+    int[] positions = new int[getBatteryCount()];
+    for (int battery = 0; battery < positions.length; battery++) {
+      positions[battery] =
+          expectedReadingCounts[battery] > 0 ? batteryCounts[regionIndexes[battery]]++ : NO_POSITION;
+    }
+    return positions;
   }
 
   /** Returns -1 for an unknown id. */

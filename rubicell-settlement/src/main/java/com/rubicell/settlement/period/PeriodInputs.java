@@ -1,5 +1,6 @@
 package com.rubicell.settlement.period;
 
+import java.util.BitSet;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.CarriedInputs;
@@ -103,6 +104,11 @@ public record PeriodInputs(
             .orElse(true);
   }
 
+  /** Returns whether the time of their entries decides between two values of one reading. */
+  public boolean ranksReadingsByTime() {
+    return ruleset.hasOwnUseRule() && fleet.isRebalanced();
+  }
+
   /**
    * Returns each instruction that the period bills in a region once, in journal order. {@code
    * gb-balancing} also bills those that were cancelled or displaced.
@@ -125,6 +131,22 @@ public record PeriodInputs(
       instructionByIndex.putIfAbsent(span.instruction().entryIndex(), span.instruction());
     }
     return List.copyOf(instructionByIndex.values());
+  }
+
+  /** Returns the regions with an instruction, other than a cease, in those Unix seconds. */
+  public BitSet listInstructedRegions(long startSecond, long endSecond) {
+    long fromMillis = interval.toMillis(interval.clampToOffset(startSecond));
+    long toMillis = interval.toMillis(interval.clampToOffset(endSecond));
+    var regions = new BitSet();
+    for (int region = 0; region < schedules.size(); region++) {
+      regions.set(
+          region,
+          schedules.get(region).instructions().stream()
+              .anyMatch(
+                  instruction ->
+                      !instruction.isCease() && instruction.isInForceDuring(fromMillis, toMillis)));
+    }
+    return regions;
   }
 
   /** Returns the number of pairs of an instruction and a region. */

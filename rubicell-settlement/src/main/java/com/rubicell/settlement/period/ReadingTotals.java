@@ -244,6 +244,17 @@ public final class ReadingTotals {
     return duplicateCount;
   }
 
+  /** Returns the number of duplicates among the readings that are not early. */
+  public long countRegularDuplicates() {
+    retractEarlyReadings();
+    return duplicateCount;
+  }
+
+  /** Returns whether two early readings have the same battery and second. */
+  public boolean hasEarlyDuplicates() {
+    return earlyReadings.hasRepetition();
+  }
+
   /**
    * Counts the early readings that no other outranks, and returns the totals of the first {@code
    * batteryCount} batteries. Readings may still be added afterwards, for a later revision.

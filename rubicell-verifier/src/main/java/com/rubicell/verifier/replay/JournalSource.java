@@ -1,5 +1,6 @@
 package com.rubicell.verifier.replay;
 
+import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Seal;
@@ -72,6 +73,15 @@ final class JournalSource {
     var chunks = new ArrayList<PayloadChunk>();
     for (int journal = JournalIds.forShard(0); journal < sealedRanges.ranges().size(); journal++) {
       chunks.addAll(splitPayloads(sealedRanges, journal, period, 0));
+    }
+    return chunks;
+  }
+
+  /** Divides the period's readings in the seals of {@code ranges} into small chunks. */
+  List<PayloadChunk> splitReadingPayloads(List<JournalRange> ranges, long period) {
+    var chunks = new ArrayList<PayloadChunk>();
+    for (long sealNumber : ranges.stream().mapToLong(JournalRange::seal).distinct().toArray()) {
+      chunks.addAll(splitReadingPayloads(readSeal(sealNumber), period));
     }
     return chunks;
   }

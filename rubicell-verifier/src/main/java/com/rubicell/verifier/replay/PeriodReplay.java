@@ -1,5 +1,6 @@
 package com.rubicell.verifier.replay;
 
+import java.util.stream.Stream;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -70,13 +71,16 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
    *
    * @param inputPaths the header and payload files
    * @param previousTotals those of the previous revision
+   * @param isSummedAgain whether the totals are not those of the previous revision plus {@code
+   *     readings}
    */
   record Additions(
       List<JournalRange> ranges,
       List<String> inputPaths,
       List<Entry> marketEntries,
       List<PayloadChunk> readings,
-      BatteryTotals previousTotals) {}
+      BatteryTotals previousTotals,
+      boolean isSummedAgain) {}
 
   record Result(
       Revision revision,
@@ -143,44 +147,42 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       }
       var marketEntries = new ArrayList<>(previous.map(Previous::marketEntries).orElse(List.of()));
       marketEntries.addAll(newMarketEntries);
-      PeriodInputs inputs =
-          PeriodInputs.create(
-              period,
-              registry,
-              closingInputs,
-              marketEntries,
-              source.getWorkers().selectPool(closingInputs.inputs().size()));
+      PeriodInputs inputs = createInputs(registry, marketEntries);
       Optional<PartialTotals> validPartial =
           partial.filter(totals -> totals.summed().holdsUnder(inputs));
+      var summer = new ReadingSummer(source, inputs);
+      List<JournalRange> previousRanges =
+          previous.map(state -> state.summary().ranges()).orElse(List.of());
+      // A revised baseline can change a second's direction, and so the sums that its readings are in.
+      boolean isSummedAgain =
+          previous.isPresent()
+              && countEntries(newMarketEntries, DispatchEntryType.MEASUREMENT_REVISION) > 0
+              && !createInputs(registry, previous.get().marketEntries())
+                  .agreesWith(inputs, inputs.interval().seconds());
+      Optional<Previous> reusable = isSummedAgain ? Optional.empty() : previous;
       ReadingTotals totals =
-          previous
+          reusable
               .map(state -> state.totalsFactory().apply(inputs))
               .or(() -> validPartial.map(valid -> valid.summed().totals().transferTo(inputs)))
-              .orElseGet(() -> new ReadingTotals(inputs));
+              .orElseGet(() -> summer.sumReadings(previousRanges, MeterCorrections.NONE));
       Supplier<StatementBuilder.Preparation> preparation =
           source
               .getWorkers()
               .selectPool(inputs.countLines())
               .startTask(() -> StatementBuilder.Preparation.create(inputs));
-      var summer = new ReadingSummer(source, inputs);
       Optional<ReadingTotals> previousCorrected =
-          previous.flatMap(state -> restoreCorrectedTotals(state, summer));
-      var additions =
-          new Additions(
-              ranges,
-              List.copyOf(inputPaths),
-              newMarketEntries,
-              readingsBySeal.stream().flatMap(List::stream).toList(),
-              previous
-                  .map(
-                      state ->
-                          previousCorrected.orElse(totals).finishRevision(state.batteryCount()))
-                  .orElse(BatteryTotals.EMPTY));
+          reusable
+              .flatMap(Previous::correctedTotals)
+              .map(sums -> sums.transferTo(inputs))
+              .or(() -> previous.flatMap(state -> sumCorrectedReadings(state, summer)));
+      BatteryTotals previousTotals =
+          previous.isPresent()
+              ? previousCorrected.orElse(totals).finishRevision(previous.get().batteryCount())
+              : BatteryTotals.EMPTY;
+      long previousDuplicateCount = previous.isPresent() ? totals.countRegularDuplicates() : 0;
       Map<Integer, Long> summedIndexByJournal =
           validPartial.map(PartialTotals::lastIndexByJournal).orElse(Map.of());
       MeterCorrections corrections = inputs.meterCorrections();
-      List<JournalRange> previousRanges =
-          previous.map(state -> state.summary().ranges()).orElse(List.of());
       Optional<ReadingTotals> corrected =
           corrections.isEmpty()
               ? Optional.empty()
@@ -191,12 +193,27 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
         summer.addReadings(skipEntries(chunks, summedIndexByJournal), totals);
         corrected.ifPresent(sums -> summer.addReadings(chunks, sums));
       }
-      if (validPartial.isPresent()
+      if (inputs.ranksReadingsByTime()
+          && ReadingSummer.hasNewDuplicates(totals, previousDuplicateCount)) {
+        List<JournalRange> allRanges =
+            Stream.concat(previousRanges.stream(), ranges.stream()).toList();
+        totals = summer.sumInTimeOrder(allRanges, MeterCorrections.NONE);
+        corrected = corrected.map(_ -> summer.sumInTimeOrder(allRanges, corrections));
+        isSummedAgain = true;
+      } else if (validPartial.isPresent()
           && inputs.fleet().isRebalanced()
           && totals.getDuplicateCount() > 0) {
         // Partial totals take the shards in turns, so they may have counted another shard's copy.
         return replayRevision(yieldingSeal, inputSeals, registry, previous, Optional.empty());
       }
+      var additions =
+          new Additions(
+              ranges,
+              List.copyOf(inputPaths),
+              newMarketEntries,
+              readingsBySeal.stream().flatMap(List::stream).toList(),
+              previousTotals,
+              isSummedAgain);
       int batteryCount = inputs.fleet().getBatteryCount();
       BatteryTotals batteryTotals = corrected.orElse(totals).finishRevision(batteryCount);
       Supplier<BatteryTotalsCsv> csv =
@@ -222,18 +239,24 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
     }
   }
 
+  PeriodInputs createInputs(Registry registry, List<Entry> marketEntries) {
+    return PeriodInputs.create(
+        period,
+        registry,
+        closingInputs,
+        marketEntries,
+        source.getWorkers().selectPool(closingInputs.inputs().size()));
+  }
+
+  private static long countEntries(List<Entry> entries, DispatchEntryType type) {
+    return entries.stream().filter(entry -> entry.header().type() == type.getNumber()).count();
+  }
+
   /** Only the totals of the original readings are saved, so a settler sums these again. */
-  private static Optional<ReadingTotals> restoreCorrectedTotals(
+  private static Optional<ReadingTotals> sumCorrectedReadings(
       Previous previous, ReadingSummer summer) {
     PeriodInputs inputs = summer.inputs();
-    if (previous.correctedTotals().isPresent()) {
-      return previous.correctedTotals().map(totals -> totals.transferTo(inputs));
-    }
-    long entryCount =
-        previous.marketEntries().stream()
-            .filter(
-                entry -> entry.header().type() == DispatchEntryType.METER_CORRECTION.getNumber())
-            .count();
+    long entryCount = countEntries(previous.marketEntries(), DispatchEntryType.METER_CORRECTION);
     MeterCorrections corrections =
         MeterCorrections.create(
             inputs.meterCorrections().getEntries().stream().limit(entryCount).toList(),

@@ -33,10 +33,30 @@ record ReadingSummer(
   /** Sums the readings in {@code ranges} from the start, with {@code corrections}. */
   ReadingTotals sumReadings(List<JournalRange> ranges, MeterCorrections corrections) {
     var totals = new ReadingTotals(inputs, corrections);
-    for (long sealNumber : ranges.stream().mapToLong(JournalRange::seal).distinct().toArray()) {
-      addReadings(
-          source.splitReadingPayloads(source.readSeal(sealNumber), inputs.interval().period()),
-          totals);
+    addReadings(source.splitReadingPayloads(ranges, inputs.interval().period()), totals);
+    return inputs.ranksReadingsByTime() && hasNewDuplicates(totals, 0)
+        ? sumInTimeOrder(ranges, corrections)
+        : totals;
+  }
+
+  /** Returns whether the order of the readings since {@code earlierCount} duplicates can matter. */
+  static boolean hasNewDuplicates(ReadingTotals totals, long earlierCount) {
+    return totals.countRegularDuplicates() > earlierCount || totals.hasEarlyDuplicates();
+  }
+
+  /** As {@link #sumReadings}, on one thread, for inputs that rank readings by time. */
+  ReadingTotals sumInTimeOrder(List<JournalRange> ranges, MeterCorrections corrections) {
+    var totals = new ReadingTotals(inputs, corrections);
+    var batch = new ReadingBatch();
+    for (PayloadChunk chunk :
+        PayloadChunk.sortByTime(source.splitReadingPayloads(ranges, inputs.interval().period()))) {
+      reader.readPayloads(
+          chunk,
+          (header, buffer) -> {
+            batch.decode(buffer, 0, header.payloadLength(), endSecond);
+            // Early batches with the same shard and index keep their order.
+            totals.addBatch(/* shard= */ 0, /* entryIndex= */ 0, batch);
+          });
     }
     return totals;
   }

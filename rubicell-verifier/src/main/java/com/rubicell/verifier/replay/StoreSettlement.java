@@ -1,5 +1,7 @@
 package com.rubicell.verifier.replay;
 
+import com.rubicell.model.column.IntColumn;
+import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Seal;
@@ -296,9 +298,7 @@ public final class StoreSettlement {
         history.map(
             stored -> stored.restoreRevision(readSavedState(stored.baseSeal(), period), reader));
     long closingSeal = history.map(stored -> stored.base().closingSeal()).orElse(sealNumber);
-    CarriedInputs closingInputs =
-        reader.decodeStateFile(
-            SealFiles.getPath(closingSeal, CLOSING_INPUTS_FILE), CarriedInputs::decode);
+    CarriedInputs closingInputs = readClosingInputs(closingSeal);
     SealedRanges sealedRanges = source.readSeal(sealNumber);
     PeriodReplay.Result result =
         new PeriodReplay(source, period, closingInputs)
@@ -309,6 +309,30 @@ public final class StoreSettlement {
                 previous,
                 Optional.ofNullable(partialTotalsByPeriod.remove(period)));
     return new Computation(sealedRanges, schedule, planned, history, result);
+  }
+
+  /** Returns the latest revision of each period that is closed at a prepared seal. */
+  public LatestRevisions readLatestRevisions(long sealNumber) {
+    int[] seals = IntColumn.decode(readSchedule(sealNumber).latestSealColumn());
+    long endPeriod = source.readSeal(sealNumber).seal().lastClosedPeriod() + 1;
+    return new LatestRevisions(sealNumber, endPeriod - seals.length, seals);
+  }
+
+  /** Returns the inputs of a settled revision, without reading its readings. */
+  SettledInputs readInputs(long sealNumber, long period) {
+    RevisionHistory history = RevisionHistory.readHistory(reader, sealNumber, period);
+    PeriodReplay.Previous revision =
+        history.restoreRevision(readSavedState(history.baseSeal(), period), reader);
+    PeriodInputs inputs =
+        new PeriodReplay(source, period, readClosingInputs(history.base().closingSeal()))
+            .createInputs(
+                loadRegistry(readSchedule(sealNumber).registrySeals()), revision.marketEntries());
+    return new SettledInputs(source, inputs, revision.summary().ranges());
+  }
+
+  private CarriedInputs readClosingInputs(long closingSeal) {
+    return reader.decodeStateFile(
+        SealFiles.getPath(closingSeal, CLOSING_INPUTS_FILE), CarriedInputs::decode);
   }
 
   /** The saved state only spares a replay, so a lost one is computed from the journals again. */
@@ -341,6 +365,7 @@ public final class StoreSettlement {
     RevisionHistory history = computation.history().get();
     List<ReadingsFile> newReadings = ReadingsFile.describeChunks(additions.readings());
     if (forcesWhole
+        || additions.isSummedAgain()
         || ReadingsFile.sumBytes(history.listLateReadings()) + ReadingsFile.sumBytes(newReadings)
             >= (long) revision.statementJson().length + revision.batteriesCsv().length) {
       inputPaths.addAll(history.listInputPaths());

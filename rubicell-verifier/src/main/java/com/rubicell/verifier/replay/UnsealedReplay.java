@@ -32,7 +32,7 @@ final class UnsealedReplay {
   private static final long STEP_MILLIS = 15_000;
 
   /** How far a reading's second may end after the time of its entry. */
-  private static final long READING_LEAD_MILLIS = 10_000;
+  static final long READING_LEAD_MILLIS = 10_000;
 
   /** A longer step, as after a restart, repays the totals that each further thread needs. */
   private static final long BACKLOG_MILLIS = 120_000;

@@ -1,0 +1,37 @@
+# Revising a measured baseline
+
+## The problem
+
+The leader measures a baseline from telemetry, with the stored own use of silent batteries. Late readings and meter corrections then change what a region is known to have output in those seconds, and no revision followed them.
+An idle region earned 278 pence in each period of 10 s after an outage, and a corrected meter was paid for its own correction.
+
+## Options
+
+Only the last was built. The others were judged on paper.
+
+| Option | Result |
+|---|---|
+| Settlement reads the measured seconds itself | They are usually in an earlier period, and under continuous dispatch days earlier. A bundle would need another period's 9 GB, and a seal would have to list periods that its headers do not name |
+| A meter correction carries the baseline's change | It leaves late readings, which have no proposal, and readings that arrive after the approval |
+| The measurement lists its silent batteries | Gateways report sums, so the leader does not know who was silent in which second |
+| **Settlers compute it again, and journal the result for the period** | A bundle stays a function of its own period's entries. `audit` checks the new value as it checks the leader's. The revision comes one seal later |
+
+An entry names the seal whose readings it used, and the greatest seal wins, so three settlers need no order. Each revision of a period is checked again, which also repairs a value that was outdated when it was journaled.
+A new baseline can reverse a second's direction. The period's readings are then summed again, and the revision is stored whole.
+
+## Which value
+
+Always replacing the leader's value with the readings' mean would revise every instructed period, because telemetry is about 2 s old. So a measurement changes only if a reading is late or corrected.
+
+The readings' sum alone would drop the batteries that never report, and those that joined later. What the leader assumed for them is the difference between its value and the timely readings.
+Offline entries explain that difference battery by battery, and the rest is shared equally. The result is exact once every unlisted battery has reported. Until then it is off by as much as the unlisted late batteries
+differ from the unlisted silent ones, which include those that joined after the measured seconds. A meter correction of a battery that has no reading there, or was in an instructed region, changes nothing.
+
+I first took every offline entry of the measured period. A battery that has never connected is listed with 0 W, and the leader adds its first value later, which the revision would have dropped.
+
+## What it costs
+
+Each settler reads a measured period again, from the first measured second on, whenever that period or one that uses it gets a revision. It does so on one thread, which pauses three times as long as it worked, so a large fleet's
+revisions are batched. Evicted files are fetched from the archive. This was not measured on a large fleet. A measurement that no period has used for a day is not looked for in later ones.
+
+A settler with an empty disk checks the last 8 seals, and leaves earlier ones to its peers.

@@ -1,0 +1,226 @@
+package com.rubicell.verifier;
+
+import static com.rubicell.vectors.SyntheticJournals.CALLER;
+import static com.rubicell.vectors.WorkedExamples.PERIOD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.MeasurementRevision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
+import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.reading.ReadingBatchBuilder;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.statement.Statement;
+import com.rubicell.vectors.BundleSigner;
+import com.rubicell.vectors.SyntheticJournals;
+import com.rubicell.vectors.SyntheticSettler;
+import com.rubicell.vectors.WorkedExamples;
+import com.rubicell.verifier.replay.SettledStatement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Three homes are measured in {@link #PERIOD}, and instructed for the first minute of a later
+ * period. At {@link #PRICE}, 1 kJ is a penny.
+ */
+class MeasurementRevisionTest {
+  private static final long START_SECOND = PERIOD * 1800;
+  private static final long PRICE = 3_600_000_000L;
+  private static final int IDLE_SECOND_COUNT = 20;
+
+  @TempDir Path directory;
+  private final Map<Long, Statement> latestByPeriod = new HashMap<>();
+  private SyntheticSettler settler;
+  private SyntheticJournals journals;
+  private long instructedPeriod = PERIOD + 1;
+
+  /**
+   * The leader assumed 1 kW for the silent battery 2, which exported 3 kW. The region ignores its
+   * level, or delivers it exactly. At 4 kW the revision reverses the instruction's direction.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 5000, 120, 0, 0",
+    "7000, 5000, 120, 0, 0",
+    "7000, 7000, 240, 120, 120000",
+    "4000, 5000, 60, -60, 0",
+    "4000, 4000, 60, -60, 60000"
+  })
+  void paysAgainstTheLateReadingsOfTheMeasuredSeconds(
+      long levelWatts, int outputWatts, long firstPence, long lastPence, long deliveredJoules) throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000, 1000);
+    instructRegion(3000, levelWatts, 1000, 1000, outputWatts - 2000);
+    assertEquals(firstPence, settleUntilStable().netPence());
+
+    appendLateReadings(2, 3000);
+    Statement statement = settleUntilStable();
+
+    assertEquals(5000, getBaselineWatts(statement));
+    assertEquals(lastPence, statement.netPence());
+    assertEquals(deliveredJoules, statement.regions().getFirst().assessment().deliveredJ().longValueExact());
+    verifyBundles(false);
+  }
+
+  /** All meters show half of the energy, and the region ignores its level. */
+  @Test
+  void followsAMeterCorrectionAndItsUndo() throws IOException {
+    startJournals(5);
+    instructedPeriod = PERIOD + 3;
+    appendTimelyReadings(2000, 0, 0);
+    instructRegion(2000, 5000, 2000, 0, 0);
+    assertEquals(0, settleUntilStable().netPence());
+
+    for (int scalePpm : new int[] {2_000_000, 1_000_000}) {
+      var row = new Row("battery-0", START_SECOND, (instructedPeriod + 1) * 1800, scalePpm, 0);
+      journals.appendMeterCorrection(PERIOD, "c" + scalePpm, List.of(row));
+      journals.appendMeterCorrection(instructedPeriod, "c" + scalePpm, List.of(row));
+      Statement statement = settleUntilStable();
+
+      assertEquals(scalePpm / 500, getBaselineWatts(statement));
+      assertEquals(0, statement.netPence());
+      verifyBundles(false);
+    }
+  }
+
+  /** The leader assumed 500 W for battery 1, which never reports, and 1,500 W for battery 2. */
+  @ParameterizedTest
+  @CsvSource({"1, 500, 0", "2, 1500, 0", "1, 500, 1"})
+  void keepsTheOwnUseOfABatteryThatStaysSilent(int listedBattery, int ownUseWatts, int periodOffset)
+      throws IOException {
+    startJournals(5);
+    journals.appendEntry(
+        new OfflineBatteries(
+            CALLER, PERIOD + periodOffset, new int[] {listedBattery}, new int[] {ownUseWatts}));
+    appendTimelyReadings(1000);
+    instructRegion(3000, 5000, 1000);
+    appendLateReadings(2, 3000);
+
+    assertEquals(4500, getBaselineWatts(settleUntilStable()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "4, true"})
+  void keepsAMeasurementOfTimelyReadingsOrOfAReleasedAlgorithm(int version, boolean isLate)
+      throws IOException {
+    startJournals(version);
+    appendTimelyReadings(1000, 1000);
+    if (isLate) {
+      appendLateReadings(2, 3000);
+    }
+    instructRegion(2010, 5000, 1000, 1000, 3000);
+
+    Statement statement = settleUntilStable();
+    assertEquals(2010, getBaselineWatts(statement));
+    assertEquals(0, statement.revision());
+  }
+
+  @Test
+  void takesTheRevisionOfTheLatestSealAndReportsAFalseOne() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000, 1000, 1000);
+    Measurement original = instructRegion(3000, 3000, 1000, 1000, 1000);
+    settleUntilStable();
+
+    for (long sealNumber : new long[] {2, 1}) {
+      var row = new MeasurementRevision.Row(original, 1000 * sealNumber);
+      journals.appendEntry(
+          new MeasurementRevision("settler", instructedPeriod, sealNumber, List.of(row)));
+    }
+    settleNextPeriod();
+
+    assertEquals(2000, getBaselineWatts(getInstructedStatement()));
+    verifyBundles(true);
+  }
+
+  private void startJournals(int version) throws IOException {
+    settler = new SyntheticSettler(directory.resolve("store"), 1);
+    journals =
+        WorkedExamples.startJournals(
+            new Ruleset.PayAsInstructed(version, 60, 0, 0, 30), settler::appendEntry);
+    journals.enrolBatteries("north", 0, 2, 0);
+  }
+
+  private void appendTimelyReadings(int... wattsByBattery) {
+    appendReadings(PERIOD, IDLE_SECOND_COUNT, wattsByBattery);
+  }
+
+  private void appendReadings(long period, int secondCount, int... wattsByBattery) {
+    for (int second = 0; second < secondCount; second++) {
+      var batch = new ReadingBatchBuilder();
+      for (int battery = 0; battery < wattsByBattery.length; battery++) {
+        batch.addReading(battery, second, wattsByBattery[battery], 0);
+      }
+      journals.advanceTime(journals.getPeriodStartMillis(period) + 1000L * second + 1500);
+      journals.appendReadings(0, period, batch.encode());
+    }
+  }
+
+  private void appendLateReadings(int battery, int watts) {
+    var batch = new ReadingBatchBuilder();
+    for (int second = 0; second < IDLE_SECOND_COUNT; second++) {
+      batch.addReading(battery, second, watts, 0);
+    }
+    journals.advanceTime(journals.getTimeMillis() + 60_000);
+    journals.appendReadings(0, PERIOD, batch.encode());
+  }
+
+  /** A cease shortly before the instruction keeps the measurement from being outdated. */
+  private Measurement instructRegion(long measuredWatts, long levelWatts, int... wattsByBattery) {
+    var measurement =
+        new Measurement(0, measuredWatts, START_SECOND + 5, START_SECOND + 15);
+    long startMillis = journals.getPeriodStartMillis(instructedPeriod);
+    journals.appendEntry(new MeasuredBaseline(CALLER, instructedPeriod, List.of(measurement)));
+    journals.advanceTime(startMillis - 10_000);
+    journals.appendBooking("cease", startMillis - 10_000, 0, 1, 0);
+    journals.appendBooking("a", startMillis, levelWatts, 60, PRICE);
+    journals.sealPeriods(instructedPeriod - 1);
+    appendReadings(instructedPeriod, 60, wattsByBattery);
+    return measurement;
+  }
+
+  /** Seals periods and journals the settler's revisions, which must end after one round. */
+  private Statement settleUntilStable() throws IOException {
+    settleNextPeriod();
+    settler.reviseMeasurements().forEach(journals::appendEntry);
+    settleNextPeriod();
+    assertEquals(List.of(), settler.reviseMeasurements());
+    return getInstructedStatement();
+  }
+
+  private void settleNextPeriod() throws IOException {
+    journals.sealPeriods(journals.getNextOpenPeriod());
+    for (SettledStatement settled : settler.settleNewSeals()) {
+      settler.writeBundle(settled, directory.resolve("bundles"));
+      latestByPeriod.put(settled.statement().period(), settled.statement());
+    }
+  }
+
+  private Statement getInstructedStatement() {
+    return Objects.requireNonNull(latestByPeriod.get(instructedPeriod));
+  }
+
+  private static long getBaselineWatts(Statement statement) {
+    return statement.regions().getFirst().assessment().measuredBaseline().powerW();
+  }
+
+  private void verifyBundles(boolean hasMismatch) throws IOException {
+    for (Verifier verifier : Verifier.values()) {
+      VerifierRun run =
+          verifier.verifyBundles(
+              directory.resolve("bundles"), "--trust", BundleSigner.writeTrustFile(directory));
+      run.assertResult(0, hasMismatch ? "Baseline mismatch" : "OK");
+      assertFalse(!hasMismatch && run.output().contains("baseline"), run.output());
+    }
+  }
+}

@@ -50,11 +50,6 @@ A false own use is limited to the rating, so it gains no more than a false readi
 A meter shows the energy of a span only to within one step, so two homes whose use differs by less than a step in the measured seconds can have equal readings. No estimator separates them.
 For six homes with steps of 10 Wh that is about 120 W over 5 minutes, and 3.6 kW over 10 s (computed). A change of leader no longer shortens the span. A short first pause still does, and stays a known issue.
 
-## Not done
-
-- **`like-days/1` counts a missing reading as 0 J,** so a derived baseline can be up to 10% low, and lacks the own use that settlement assumes for a dead battery. Dividing by the counted readings would instead
-  give a share to batteries that have never connected, whose own use is 0. A right method needs each battery's totals, which the statements that it reads do not have.
-
 ## What it costs
 
 An offline entry has 8 bytes for each battery, where it had 4. An idle region adds 28 bytes a minute to the journal, and a booking's start up to six small entries for each 16 regions.

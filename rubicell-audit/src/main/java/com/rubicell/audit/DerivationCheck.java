@@ -25,14 +25,14 @@ record DerivationCheck(StatementClient client, NavigableMap<Long, AuditHistory.P
   /** Returns how {@code derived} differs from the result of its method, if it does. */
   Optional<String> findDifference(DerivedBaseline derived, List<String> regionIds)
       throws IOException {
-    if (!derived.method().equals(LikeDayBaselines.METHOD)) {
+    if (!List.of(LikeDayBaselines.METHOD, LikeDayBaselines.FIRST_METHOD).contains(derived.method())) {
       return Optional.of("its method " + Fields.abbreviateText(derived.method()) + " is unknown");
     }
     if (derived.sources().isEmpty() || countRevisions(derived.sources().getFirst().period()) == 0) {
       return Optional.of("its first source is not an earlier statement");
     }
     DerivedBaseline expected =
-        new LikeDayBaselines(this, derived.sources().getFirst().period())
+        new LikeDayBaselines(this, derived.sources().getFirst().period(), derived.method())
             .deriveBaseline(derived.caller(), derived.period(), regionIds);
     if (!expected.sources().equals(derived.sources())) {
       return Optional.of("it names other revisions than its method reads");

@@ -1,5 +1,6 @@
 package com.rubicell.settlement.market;
 
+import java.util.stream.Stream;
 import static com.rubicell.settlement.LondonCalendar.SECONDS_PER_DAY;
 
 import com.rubicell.model.dispatch.DerivedBaseline;
@@ -25,13 +26,17 @@ import java.util.stream.LongStream;
  * and an auditor run it on the same statements, and get the same entries.
  */
 public final class LikeDayBaselines {
-  public static final String METHOD = "like-days/1";
+  /** Counts a missing reading as 0 J. An audit still meets its entries. */
+  public static final String FIRST_METHOD = "like-days/1";
+
+  public static final String METHOD = "like-days/2";
   public static final int LOOKBACK_DAYS = 35;
 
   private static final int MAX_DAY_COUNT = 5;
   private static final int MIN_COMPLETENESS_PERCENT = 90;
 
   private final Statements statements;
+  private final String method;
   private final Summary latest;
   private final int periodSeconds;
   private final Map<Long, Optional<Summary>> summaryByPeriod = new HashMap<>();
@@ -51,12 +56,18 @@ public final class LikeDayBaselines {
       int periodSeconds,
       Map<String, RegionOutput> outputByRegion) {}
 
-  private record RegionOutput(long joules, long expectedCount, boolean isUsable) {}
+  private record RegionOutput(long joules, long countedCount, long expectedCount, boolean isUsable) {}
 
   /**
    * Uses the statements up to the seal that closed {@code latestPeriod}, and that period's fleet.
    */
   public LikeDayBaselines(Statements statements, long latestPeriod) throws IOException {
+    this(statements, latestPeriod, METHOD);
+  }
+
+  /** {@code method} is {@link #METHOD} or {@link #FIRST_METHOD}. */
+  public LikeDayBaselines(Statements statements, long latestPeriod, String method) throws IOException {
+    this.method = method;
     this.statements = statements;
     latest = readSummary(latestPeriod, 0);
     periodSeconds = latest.periodSeconds();
@@ -103,18 +114,37 @@ public final class LikeDayBaselines {
         levels.add(new DerivedBaseline.Level(regionIndex, computeWatts(regionId, days)));
       }
     }
-    return new DerivedBaseline(caller, period, METHOD, sources, levels);
+    return new DerivedBaseline(caller, period, method, sources, levels);
   }
 
-  /** Scales the mean of one battery to the latest fleet. */
+  /**
+   * Scales the mean of one reading to the latest fleet, less the share that was silent in every
+   * source. Those batteries are taken to be switched off, and settlement counts them as 0 W.
+   */
   private long computeWatts(String regionId, List<RegionOutput> days) {
     long joules = days.stream().mapToLong(RegionOutput::joules).reduce(0, Math::addExact);
-    long expectedCount = days.stream().mapToLong(RegionOutput::expectedCount).sum();
-    long latestCount =
-        Objects.requireNonNull(latest.outputByRegion().get(regionId)).expectedCount();
+    RegionOutput latestOutput = Objects.requireNonNull(latest.outputByRegion().get(regionId));
+    BigInteger dividend = multiplyValues(joules, latestOutput.expectedCount());
+    if (method.equals(FIRST_METHOD)) {
+      long expectedCount = days.stream().mapToLong(RegionOutput::expectedCount).sum();
+      return Rounding.divideAndRound(dividend, multiplyValues(expectedCount, periodSeconds));
+    }
+    RegionOutput mostComplete =
+        Stream.concat(Stream.of(latestOutput), days.stream())
+            .max(
+                (first, second) ->
+                    multiplyValues(first.countedCount(), second.expectedCount())
+                        .compareTo(multiplyValues(second.countedCount(), first.expectedCount())))
+            .orElseThrow();
+    long countedCount = days.stream().mapToLong(RegionOutput::countedCount).sum();
     return Rounding.divideAndRound(
-        BigInteger.valueOf(joules).multiply(BigInteger.valueOf(latestCount)),
-        BigInteger.valueOf(expectedCount * periodSeconds));
+        dividend.multiply(
+            BigInteger.valueOf(Math.min(mostComplete.countedCount(), mostComplete.expectedCount()))),
+        multiplyValues(countedCount * periodSeconds, mostComplete.expectedCount()));
+  }
+
+  private static BigInteger multiplyValues(long first, long second) {
+    return BigInteger.valueOf(first).multiply(BigInteger.valueOf(second));
   }
 
   /** Lists the periods at the same London time on like days, newest first. */
@@ -170,6 +200,7 @@ public final class LikeDayBaselines {
     Statement.Energy energy = region.energy();
     return new RegionOutput(
         energy.meteredJ(),
+        region.readingsCounted(),
         region.readingsExpected(),
         region.readingsExpected() > 0
             && 100 * region.readingsCounted()

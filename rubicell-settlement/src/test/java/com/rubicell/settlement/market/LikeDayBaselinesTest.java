@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,17 +66,29 @@ class LikeDayBaselinesTest implements LikeDayBaselines.Statements {
     assertEquals(5, derived.sources().size());
   }
 
-  /** Homes of 1,000 W in all have a like day that lacks a tenth of its readings. */
-  @Test
-  void scalesADayToItsMissingReadings() throws IOException {
+  /**
+   * Homes of 1,000 W in all have a like day that lacks a tenth of its readings. Those batteries are
+   * switched off unless the latest period has their readings.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "like-days/2, 100, 1000",
+    "like-days/2, 95, 950",
+    "like-days/2, 90, 900",
+    "like-days/2, 50, 900",
+    "like-days/1, 100, 900"
+  })
+  void scalesADayToItsMissingReadings(String method, int latestPercent, long expectedWatts)
+      throws IOException {
     publishRevision("2027-01-08T17:00", 1, createRegion(900, 90, 0));
+    publishRevision("2027-01-11T12:00", LATEST_SEAL, createRegion(0, latestPercent, 0));
 
     DerivedBaseline derived =
-        deriveBaseline("2027-01-11T12:00", "2027-01-11T17:00", EXPECTED_COUNT);
+        new LikeDayBaselines(this, parsePeriod("2027-01-11T12:00"), method)
+            .deriveBaseline("administrator:test", parsePeriod("2027-01-11T17:00"), List.of("north"));
 
-    KnownIssue.expectFailure(
-        "like-days/1 counts a missing reading as 0 J",
-        () -> assertEquals(List.of(new DerivedBaseline.Level(1, 1000)), derived.regions()));
+    assertEquals(method, derived.method());
+    assertEquals(List.of(new DerivedBaseline.Level(0, expectedWatts)), derived.regions());
   }
 
   @Test

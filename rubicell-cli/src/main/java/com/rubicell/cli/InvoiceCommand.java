@@ -82,6 +82,7 @@ public final class InvoiceCommand implements Callable<Integer> {
       var client = new StatementClient(apiClient);
       var previousByPeriod = new HashMap<Long, StatementSummary>();
       List<StatementSummary> statements = client.listCompleteStatements(from, to);
+      ApprovedCorrections.requireInStatements(apiClient, statements);
       if (checkpoint.isPresent()) {
         requirePublishedCheckpoint(client, statements, checkpoint.get());
       }

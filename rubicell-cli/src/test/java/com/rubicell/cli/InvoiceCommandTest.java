@@ -1,5 +1,6 @@
 package com.rubicell.cli;
 
+import com.rubicell.settlement.statement.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -28,7 +29,7 @@ class InvoiceCommandTest {
   private static final String LISTING =
       """
       {"truncated": false, "pending_periods": [%s], "statements": [
-       {"period": 7, "revision": 0, "seal": 1, "sha256": "", "period_start": "", "settlement_date": "1970-01-01",
+       {"period": 7, "revision": 0, "seal": 1, "sha256": "", "period_start": "1970-01-01T03:30:00Z", "settlement_date": "1970-01-01",
         "settlement_period": 1, "net_pence": "0", "readings_counted": 0, "readings_expected": 0, "signers": []}]}
       """;
   private static final String TOTALS =
@@ -143,6 +144,7 @@ class InvoiceCommandTest {
                 switch (exchange.getRequestURI().getPath()) {
                   case "/v1/statements" -> LISTING.replace("%s", "");
                   case "/v1/statement-files" -> TOTALS;
+                  case "/v1/meter-corrections" -> "{}";
                   default -> checkpoint;
                 };
             exchange.sendResponseHeaders(200, text.getBytes(UTF_8).length);
@@ -169,6 +171,71 @@ class InvoiceCommandTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  /** The invoice's only period is from 03:30 to 04:00. */
+  @ParameterizedTest
+  @CsvSource({
+    "applied, 03:00, 05:00, other, 1",
+    "approved, 03:59, 04:00, other, 1",
+    "applied, 03:00, 05:00, c1, 0",
+    "applied, 03:00, 03:30, other, 0",
+    "applied, 04:00, 05:00, other, 0",
+    "pending, 03:00, 05:00, other, 0"
+  })
+  void printsNoInvoiceThatLacksAnApprovedCorrection(
+      String state, String startTime, String endTime, String appliedId, int expectedStatus)
+      throws IOException {
+    String correction =
+        """
+        {"correction_id": "c1", "state": "%s",
+         "rows": [{"start_at": "1970-01-01T%s:00Z", "end_at": "1970-01-01T%s:00Z"}]}
+        """
+            .formatted(state, startTime, endTime);
+    byte[] statement = createStatement(appliedId).toCanonicalJson();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String text =
+                switch (exchange.getRequestURI().getPath()) {
+                  case "/v1/statements" -> LISTING.replace("%s", "");
+                  case "/v1/statements/7/0" -> new String(statement, UTF_8);
+                  case "/v1/meter-corrections" -> "{\"corrections\": [" + correction + "]}";
+                  case "/v1/meter-corrections/c1" -> correction;
+                  default -> TOTALS;
+                };
+            exchange.sendResponseHeaders(200, text.getBytes(UTF_8).length);
+            exchange.getResponseBody().write(text.getBytes(UTF_8));
+          }
+        });
+    server.start();
+    try {
+      var output = new StringWriter();
+      String[] arguments = {
+        "invoice", "--api=http://localhost:" + server.getAddress().getPort(), "--from=7", "--to=7"
+      };
+      assertEquals(
+          expectedStatus,
+          Main.createCommandLine(arguments).setOut(new PrintWriter(output)).execute(arguments));
+      assertEquals(expectedStatus != 0, output.toString().isEmpty());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static Statement createStatement(String correctionId) {
+    var energy = new Statement.Energy(0, 0, 0, 0, 0L);
+    var references = List.of(new Statement.CorrectionReference(correctionId, Digest.ZERO));
+    var effect = new Statement.CorrectionEffect(references, 0, 0);
+    return new Statement(
+        Statement.FORMATS.getLast(), "test", 7, "", 1800, "", 1, 0,
+        new Statement.RulesetReference("", Digest.ZERO),
+        new Statement.SealReference(1, Digest.ZERO),
+        List.of(), Digest.ZERO, new Statement.Readings(0, 0, 0, 0), energy, Digest.ZERO,
+        List.of(new Statement.Region("north", 0, 0, energy, 0, null, null, null, effect)),
+        0, null, null);
   }
 
   static String formatCheckpoint(String clusterId, long treeSize, long sealNumber) {

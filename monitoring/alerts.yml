@@ -202,6 +202,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot compute a correction"
           runbook: docs/monitoring.md#runbook
+      - alert: RubicellCorrectionPending
+        expr: rubicell_settler_pending_corrections > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has had unpublished corrections for half an hour"
+          runbook: docs/monitoring.md#runbook
       - alert: RubicellRegionShort
         expr: abs(rubicell_region_power_watts{kind="shortfall"}) > ignoring (kind) 0.02 * abs(rubicell_region_power_watts{kind="instructed"})
         for: 1m

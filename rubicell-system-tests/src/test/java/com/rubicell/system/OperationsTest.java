@@ -306,6 +306,28 @@ class OperationsTest {
   }
 
   @Test
+  void alertsForACorrectionThatStaysUnpublished() throws Exception {
+    assumeTrue(ExternalPrograms.isInstalled("promtool"), "promtool is not installed");
+    Path testFile =
+        Files.writeString(
+            directory.resolve("correction-alert-test.yml"),
+            """
+            rule_files: ["%s"]
+            tests:
+              - input_series:
+                  - {series: 'rubicell_settler_pending_corrections{instance="waiting"}', values: 1x35}
+                  - {series: 'rubicell_settler_pending_corrections{instance="busy"}', values: 9x15 0 9x18}
+                promql_expr_test:
+                  - expr: count by (instance) (ALERTS{alertname="RubicellCorrectionPending",alertstate="firing"})
+                    eval_time: 32m
+                    exp_samples: [{labels: '{instance="waiting"}', value: 1}]
+            """
+                .formatted(ROOT.resolve("monitoring/alerts.yml")));
+    CommandResult.runProcess(new ProcessBuilder("promtool", "test", "rules", testFile.toString()))
+        .requireSuccess();
+  }
+
+  @Test
   void writesHostDirectoriesFromTheExampleTopology() throws Exception {
     Path root = directory.resolve("production");
     Object[] arguments = {

@@ -5,6 +5,7 @@ import re
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import accumulate, pairwise
 
 from .api_clients import parse_time
@@ -14,6 +15,8 @@ from .report import Report
 from .spans import Span, SpanModel, SplitTimeline, compute_spans, cut_span
 
 MAX_HOLD_MS = 5000
+# The noise of a reading, and a gateway's rounding of own use.
+METER_NOISE_W = 100
 # The largest difference between journal time and the clients' clock, which share one host.
 CLOCK_TOLERANCE_MS = 250
 # A re-split that is due within 20 ms is missing once the leader has appended entries in this many 100 ms intervals.
@@ -99,14 +102,29 @@ def can_increase_deficit(
     return False
 
 
-def is_outside_stated_range(submission: Submission, refusal: Refusal) -> bool:
-    """IN7: returns whether submission exceeds available_w, or is below the least level in refusal.detail."""
+def compute_max_home_output(history: History, journal: Journal, region_ids: list[str], direction: int) -> int:
+    """Bounds the own use in that direction of all batteries that were ever in the regions, as a gateway measures it."""
+    homes = [
+        history.enrolments[battery_id]
+        for battery_id, item in journal.registry.items()
+        if battery_id in history.enrolments and {item.region_id, *(name for _, name in item.moves)} & set(region_ids)
+    ]
+    return sum(max(0, direction * home.home_w) + METER_NOISE_W + home.meter_step_j for home in homes)
+
+
+def is_outside_stated_range(submission: Submission, refusal: Refusal, get_max_home_w: Callable[[int], int]) -> bool:
+    """IN7: returns whether submission exceeds available_w, or is below a least level that the homes can force."""
     powers_w = [power_w for _, power_w in submission.profile]
     peak_w = max((abs(power_w) for power_w in powers_w), default=0)
-    least_match = re.search(r"allow no less than -?(\d+) W", refusal.detail)
+
+    def is_within_homes(power_w: int) -> bool:
+        return abs(power_w) <= get_max_home_w(1 if power_w > 0 else -1)
+
+    least_match = re.search(r"allow no less than (-?\d+) W", refusal.detail)
     if least_match:
-        return peak_w < int(least_match[1]) <= abs(refusal.available_w)
-    return abs(refusal.available_w) < peak_w or all(power_w * refusal.available_w < 0 for power_w in powers_w)
+        return peak_w < abs(int(least_match[1])) <= abs(refusal.available_w) and is_within_homes(int(least_match[1]))
+    is_opposite = all(power_w * refusal.available_w < 0 for power_w in powers_w)
+    return is_within_homes(refusal.available_w) if is_opposite else abs(refusal.available_w) < peak_w
 
 
 def check_decisions(history: History, journal: Journal, report: Report) -> None:
@@ -163,7 +181,7 @@ def check_decisions(history: History, journal: Journal, report: Report) -> None:
                 "insufficient_capacity": not is_cease
                 and not is_cancellation
                 and (
-                    is_outside_stated_range(submission, decision)
+                    is_outside_stated_range(submission, decision, partial(compute_max_home_output, history, journal, region_ids))
                     or can_increase_deficit(journal, model, submission, decision, region_ids)
                 ),
             }

@@ -17,7 +17,7 @@ from . import (
 )
 from .api_clients import TWO_NODE
 from .fleet import UNREQUESTED_REASON_CODE
-from .journal import Delivery, Journal, Split
+from .journal import Delivery, Journal, Refusal, Split
 from .records import (
     AdminCommand,
     Attempt,
@@ -183,6 +183,11 @@ def generate_booking_mutations(history: History, journal: Journal) -> Iterator[M
     yield "IN5_WRONGLY_ACCEPTED", booking_checks.check_decisions, replace(journal, instructions=delayed)
     refusals = {index: replace(item, reason="out_of_order") for index, item in journal.refusals.items()}
     yield "IN5_WRONGLY_REFUSED", booking_checks.check_decisions, replace(journal, refusals=refusals)
+    accepted = [item for item in history.submissions if item.get_acceptance() and item.profile]
+    export = next(item for item in accepted if all(power_w > 0 for _, power_w in item.profile))
+    for available_w, detail in ((10**15, f"allow no less than {10**15} W"), (-(10**15), "")):
+        refusal = Refusal(1, export.issued_at_ms, export.get_id(), "", "insufficient_capacity", available_w, detail)
+        yield "IN5_WRONGLY_REFUSED", booking_checks.check_decisions, replace(journal, instructions=[], refusals={1: refusal})
     batches = [(instruction_ids[::-1], attempt) for instruction_ids, attempt in history.batches]
     yield "IN8_BATCH_REORDERED", booking_checks.check_decisions, replace(history, batches=batches)
 

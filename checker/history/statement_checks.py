@@ -223,7 +223,7 @@ def select_measured_baseline(
 ) -> reference.Baseline:
     """Each instructed second takes the latest measurement. Any other second has that of the previous one."""
     revisions = [values for entry in inputs.market_entries if entry.entry_type == 111 for values in entry.values]
-    revised_w = {values[:4]: values[4] for values in sorted(revisions, key=lambda values: values[5])}
+    revised_w = {values[:4]: values[4] for values in sorted(revisions, key=lambda values: int(values[5]))}
     measurements = [
         (offset_s, revised_w.get(tuple(values), values[1]))
         for entry in inputs.market_entries

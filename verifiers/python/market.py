@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
-from encoding import RecordReader, check_range
+from encoding import RecordReader, check_range, compute_hash
 from entries import MAX_S, Entry, EntryType
 from errors import require, require_equal
 from meter_corrections import MeterCorrection, read_correction
@@ -48,6 +48,8 @@ class RegionMarket:
     revisions: dict[Measurement, tuple[int, int]] = field(default_factory=dict)
     """By original measurement, the seal number and the power of its latest revision."""
     ladder: list[Pair] | None = None
+    restatement_hash: bytes | None = None
+    """The payload hash of the last restatement that changed the final prices of an instruction."""
 
     def revise_measurement(self, original: Measurement) -> Measurement:
         return original._replace(power_w=self.revisions[original][1]) if original in self.revisions else original
@@ -135,6 +137,10 @@ class Market:
                 self.meter_corrections.append(correction)
         elif header.entry_type == EntryType.MEASUREMENT_REVISION:
             self._apply_revision(reader)
+        elif header.entry_type == EntryType.PRICE_RESTATEMENT:
+            for region, ladder in reader.read_list(lambda: _read_ladder(reader)):
+                if self._ruleset.has_own_use_rule and self._ruleset.is_gb_balancing:
+                    self._restate_ladder(entry, region, ladder)
         elif header.entry_type == EntryType.SYSTEM_PRICE:
             self.system_price = reader.read_i64()
         else:
@@ -154,6 +160,15 @@ class Market:
                 measurements.append((max(0, offset), measurement))
         elif fixing_index != NOT_FIXED and (entry.header.index < fixing_index or (offset < 0 and not measurements)):
             measurements[:] = [(0, measurement)]
+
+    def _restate_ladder(self, entry: Entry, region: int, ladder: list[Pair]) -> None:
+        market, schedule = self.regions[region], self._schedules[region]
+        is_final = entry.header.index > schedule.fixing_index or entry.header.time_ms >= 1000 * self._start_s
+        if schedule.fixing_index != NOT_FIXED and is_final:
+            default_price = schedule.accepted_spans[0][0].price
+            if ladder != (market.ladder or create_ladder(default_price, default_price)):
+                market.restatement_hash = compute_hash(entry.payload)
+        market.ladder = ladder
 
     def _apply_revision(self, reader: RecordReader) -> None:
         seal_number = reader.read_i64()

@@ -128,6 +128,8 @@ def _settle_regions(inputs: PeriodInputs) -> list[JsonObject]:
             details["assessment"] = format_assessment(
                 plan, inputs.start_s, list(deliveries.values()), offline_count
             )
+            if region.market.restatement_hash:
+                details["assessment"]["price_restatement"] = region.market.restatement_hash.hex()
         decimals = format_decimals(
             readings_counted=sum(totals.reading_counts[index] for index in indexes),
             readings_expected=sum(registry.batteries[index].expected_count for index in indexes),

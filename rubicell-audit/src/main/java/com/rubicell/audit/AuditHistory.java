@@ -1,6 +1,5 @@
 package com.rubicell.audit;
 
-import java.util.stream.Collectors;
 import com.rubicell.audit.Alarm.Kind;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.Seal;
@@ -22,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What an audit retains of the bundles that it has verified and deleted. Not thread-safe. */
 final class AuditHistory {

@@ -1,6 +1,5 @@
 package com.rubicell.audit;
 
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.rubicell.attestation.AttestationException;
@@ -40,6 +39,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
 
 /** Downloads and verifies what a cluster has published since the last call. Not thread-safe. */
@@ -335,14 +335,15 @@ final class Auditor {
     history.addBundle(bundle, check);
     history.getFindings().addAll(findings);
     recordMeterCorrections(bundle);
+    recordPriceRestatements(bundle);
     history.recordJudgements(judgements);
     output.println(Verification.formatResult(bundle));
     return lastIndex;
   }
 
   /**
-   * Judges the measured baselines of a new period, and revised ones. After a correction it judges again those that
-   * lacked or contradicted that period's readings.
+   * Judges the measured baselines of a new period, and revised ones. After a correction it judges
+   * again those that lacked or contradicted that period's readings.
    */
   private List<BaselineAudit.Judgement> checkBaselines(
       StatementClient client, Path bundleDirectory, ReplayedBundle bundle) throws IOException {
@@ -447,6 +448,16 @@ final class Auditor {
                 .formatted(proposal.correctionId(), period, key));
       }
       digests.add(digest);
+    }
+  }
+
+  /** The journal's word that a restore lost the earlier prices is the payee's own. */
+  private void recordPriceRestatements(ReplayedBundle bundle) {
+    for (Digest digest : bundle.inputs().market().getRestatements().values()) {
+      addCorrectionFinding(
+          digest.toHex(),
+          "the final bid and offer prices of period %s were restated, as after a restore; --accept-correction %s excuses that"
+              .formatted(bundle.statement().period(), digest.toHex()));
     }
   }
 

@@ -25,7 +25,8 @@ record DerivationCheck(StatementClient client, NavigableMap<Long, AuditHistory.P
   /** Returns how {@code derived} differs from the result of its method, if it does. */
   Optional<String> findDifference(DerivedBaseline derived, List<String> regionIds)
       throws IOException {
-    if (!List.of(LikeDayBaselines.METHOD, LikeDayBaselines.FIRST_METHOD).contains(derived.method())) {
+    if (!List.of(LikeDayBaselines.METHOD, LikeDayBaselines.FIRST_METHOD)
+        .contains(derived.method())) {
       return Optional.of("its method " + Fields.abbreviateText(derived.method()) + " is unknown");
     }
     if (derived.sources().isEmpty() || countRevisions(derived.sources().getFirst().period()) == 0) {

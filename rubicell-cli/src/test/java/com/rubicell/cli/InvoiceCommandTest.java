@@ -1,6 +1,5 @@
 package com.rubicell.cli;
 
-import com.rubicell.settlement.statement.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -10,6 +9,7 @@ import com.rubicell.attestation.SigningKey;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.settlement.statement.Statement;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -230,12 +230,25 @@ class InvoiceCommandTest {
     var references = List.of(new Statement.CorrectionReference(correctionId, Digest.ZERO));
     var effect = new Statement.CorrectionEffect(references, 0, 0);
     return new Statement(
-        Statement.FORMATS.getLast(), "test", 7, "", 1800, "", 1, 0,
+        Statement.FORMATS.getLast(),
+        "test",
+        7,
+        "",
+        1800,
+        "",
+        1,
+        0,
         new Statement.RulesetReference("", Digest.ZERO),
         new Statement.SealReference(1, Digest.ZERO),
-        List.of(), Digest.ZERO, new Statement.Readings(0, 0, 0, 0), energy, Digest.ZERO,
+        List.of(),
+        Digest.ZERO,
+        new Statement.Readings(0, 0, 0, 0),
+        energy,
+        Digest.ZERO,
         List.of(new Statement.Region("north", 0, 0, energy, 0, null, null, null, effect)),
-        0, null, null);
+        0,
+        null,
+        null);
   }
 
   static String formatCheckpoint(String clusterId, long treeSize, long sealNumber) {

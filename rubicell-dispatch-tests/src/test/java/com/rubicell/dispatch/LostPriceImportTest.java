@@ -9,13 +9,15 @@ import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.dispatch.request.MarketValues;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.PriceReset;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.settlement.Ruleset;
-import com.rubicell.testkit.KnownIssue;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Builds the journal that {@code restore --accept-gaps} leaves if it loses an import of prices: the
@@ -29,10 +31,11 @@ class LostPriceImportTest {
   private final BookingFixture fixture = new BookingFixture();
   private final long originPeriod = fixture.originMillis / 1000 / DispatchFixture.PERIOD_SECONDS;
 
-  @Test
-  void repeatedImportCorrectsThePricesOfAKeptBooking() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedImportCorrectsThePricesOfAKeptBookingOnce(boolean hasEnded) {
     importPrices(originPeriod + 1, OUTDATED_PRICE);
-    byte[] ruleset = new Ruleset.GbBalancing(2, 0, 30).toCanonicalJson();
+    byte[] ruleset = new Ruleset.GbBalancing(4, 0, 30).toCanonicalJson();
     assertInstanceOf(
         DispatchReply.Committed.class,
         fixture.cluster.appendEntry(new RulesetEntry(CALLER, originPeriod + 1, ruleset)));
@@ -50,14 +53,26 @@ class LostPriceImportTest {
     fixture.requireRefused(
         RefusalReason.MISSING_PRICES, fixture.createBooking("new", 600, 630, 1_000, "north"));
 
-    importPrices(bookedPeriod - 1, LOST_PRICE);
-    MarketImport.Result result = importPrices(bookedPeriod, LOST_PRICE);
+    if (hasEnded) {
+      fixture.cluster.runForMillis(400_000);
+    }
 
-    assertEquals(LOST_PRICE, fetchOfferPrice(bookedPeriod - 1));
-    long bookedPrice = fetchOfferPrice(bookedPeriod);
-    KnownIssue.expectFailure(
-        "an instruction that was accepted before a restore keeps outdated prices",
-        () -> assertEquals(LOST_PRICE, bookedPrice, "offer price after the result " + result));
+    assertEquals(MarketImport.Result.ADDED, importPrices(bookedPeriod, LOST_PRICE));
+
+    if (!hasEnded) {
+      assertEquals(LOST_PRICE, fetchOfferPrice(bookedPeriod));
+    }
+    assertEquals(
+        hasEnded ? MarketImport.Result.PERIOD_HAS_BEGUN : MarketImport.Result.FIXED_BY_INSTRUCTION,
+        importPrices(bookedPeriod, LOST_PRICE + 1));
+    assertEquals(
+        List.of(LOST_PRICE),
+        fixture.cluster.readEntries().stream()
+            .flatMap(entry -> DispatchEntry.decode(entry).stream())
+            .filter(PriceRestatement.class::isInstance)
+            .map(PriceRestatement.class::cast)
+            .map(entry -> entry.ladders().regions().getFirst().toPrices().offerPrice())
+            .toList());
   }
 
   private MarketImport.Result importPrices(long period, long offerPrice) {

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.dispatch.fleet.Battery;
 import com.rubicell.dispatch.fleet.Fleet;
 import com.rubicell.dispatch.fleet.Registry;
@@ -28,6 +27,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.RatingRestatement;

@@ -85,7 +85,8 @@ class StatementWriterTest {
                     BigInteger.TWO,
                     7,
                     8,
-                    9),
+                    9,
+                    Digest.ZERO),
                 new Statement.CorrectionEffect(
                     List.of(
                         new Statement.CorrectionReference("a", Digest.ZERO),

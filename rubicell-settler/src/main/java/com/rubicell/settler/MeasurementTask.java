@@ -1,9 +1,9 @@
 package com.rubicell.settler;
 
-import com.rubicell.verifier.replay.LatestRevisions;
 import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.settler.archive.Catalog;
 import com.rubicell.verifier.bundle.VerificationException;
+import com.rubicell.verifier.replay.LatestRevisions;
 import com.rubicell.verifier.replay.MeasurementReviser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +33,10 @@ final class MeasurementTask implements RetryLoop.Task {
   private long lastSeal = -1;
 
   MeasurementTask(
-      Path storeDirectory, Catalog catalog, MeasurementReviser reviser, JournalWriter journalWriter) {
+      Path storeDirectory,
+      Catalog catalog,
+      MeasurementReviser reviser,
+      JournalWriter journalWriter) {
     this.catalog = catalog;
     this.reviser = reviser;
     this.journalWriter = journalWriter;

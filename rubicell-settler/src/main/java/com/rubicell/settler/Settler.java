@@ -1,7 +1,5 @@
 package com.rubicell.settler;
 
-import com.rubicell.verifier.replay.StoreSettlement;
-import com.rubicell.verifier.replay.MeasurementReviser;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.consensus.JournalSubscriber;
 import com.rubicell.dispatch.request.DispatchClient;
@@ -31,6 +29,8 @@ import com.rubicell.settler.snapshot.SnapshotArchiver;
 import com.rubicell.settler.snapshot.SnapshotClient;
 import com.rubicell.transport.NodeContext;
 import com.rubicell.transport.NodeStatus;
+import com.rubicell.verifier.replay.MeasurementReviser;
+import com.rubicell.verifier.replay.StoreSettlement;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package com.rubicell.simulation;
 
-import com.rubicell.simulation.CountedValues.Totals;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.simulation.CountedValues.Totals;
 import com.rubicell.verifier.replay.BundleReplay;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;

@@ -1,16 +1,18 @@
 package com.rubicell.audit;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.audit.SyntheticPublisher.AuditResult;
+import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
@@ -102,7 +104,10 @@ class AuditAlarmTest {
     var original = new Measurement(0, watts, START_SECOND + 20, START_SECOND + 30);
     publisher.journals.appendEntry(
         new MeasurementRevision(
-            "settler", PERIOD + 1, 2, List.of(new MeasurementRevision.Row(original, revisedWatts))));
+            "settler",
+            PERIOD + 1,
+            2,
+            List.of(new MeasurementRevision.Row(original, revisedWatts))));
     publisher.publishPeriods(PERIOD + 2);
 
     AuditResult result = publisher.runAudit();
@@ -178,6 +183,27 @@ class AuditAlarmTest {
         result.output());
     assertEquals(1, publisher.runAudit("--accept-correction=" + Digest.ZERO).exitCode());
     assertEquals(0, publisher.runAudit("--accept-correction=" + digest).exitCode());
+  }
+
+  @Test
+  void raisesOneAlarmForRestatedPricesUntilTheirDigestIsAccepted() throws IOException {
+    publisher.close();
+    publisher = new SyntheticPublisher(root.resolve("gb"), new Ruleset.GbBalancing(4, 0, 30));
+    publisher.journals.appendBooking("a", START_SECOND * 1000, 5000, 10, 16_000_000);
+    publisher.publishPeriods(PERIOD);
+    assertEquals(0, publisher.runAudit().exitCode());
+    var restatement =
+        new PriceRestatement(
+            new BidOfferPrices(CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, 1, 1)))
+                .toLadders());
+    publisher.journals.appendEntry(restatement);
+    publisher.publishPeriods(PERIOD + 1);
+
+    AuditResult result = publisher.runAudit();
+
+    assertTrue(result.output().contains("ALARM correction: the final bid"), result.output());
+    String option = "--accept-correction=" + Digest.compute(restatement.encode());
+    assertEquals(0, publisher.runAudit(option).exitCode());
   }
 
   @Test

@@ -85,6 +85,11 @@ class RestoreTest {
       startAndAssertIdle(fixture, report, archivedReceipt);
       assertTrue(fixture.apiClient.getJson("/v1/batteries/second").get("excluded").asBoolean());
       JsonNode position = fixture.apiClient.getJson("/v1/events").get("next_after");
+      // The ceased instruction of an hour has fixed its periods, so no earlier import carries over.
+      for (long second : List.of(0L, 1800L)) {
+        long period = (Instant.now().getEpochSecond() + second) / SettlingCluster.PERIOD_SECONDS;
+        fixture.importPrices(period, "9000", "north", "south");
+      }
       fixture.dispatchAndWaitForDelivery();
       assertEquals(410, fixture.apiClient.get("/v1/events?after=" + lostPosition).status());
       assertFailure(

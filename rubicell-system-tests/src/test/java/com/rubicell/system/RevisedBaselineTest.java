@@ -1,9 +1,9 @@
 package com.rubicell.system;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settlement.statement.Statement;
@@ -55,7 +55,10 @@ final class RevisedBaselineTest {
 
   private static long countMeasuredSeconds(SettlingCluster fixture) throws IOException {
     JsonNode measured =
-        fixture.apiClient.getJson("/v1/regions/north/market-inputs").at("/periods/0/measured_baseline");
+        fixture
+            .apiClient
+            .getJson("/v1/regions/north/market-inputs")
+            .at("/periods/0/measured_baseline");
     return measured.isMissingNode()
         ? 0
         : Instant.parse(measured.path("to").asText()).getEpochSecond()

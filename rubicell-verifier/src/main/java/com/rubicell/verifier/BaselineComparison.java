@@ -1,12 +1,12 @@
 package com.rubicell.verifier;
 
-import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
-import com.rubicell.settlement.period.MeterCorrections;
 import static java.util.Objects.requireNonNull;
 
 import com.rubicell.journal.EntryHeader;
+import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.period.AssessmentPlan;
+import com.rubicell.settlement.period.MeterCorrections;
 import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.verifier.BaselineAudit.Claim;
@@ -97,14 +97,20 @@ final class BaselineComparison {
           }
           Map<Integer, List<Target>> targetsByRegion = new HashMap<>();
           for (Claim claim : periodClaims) {
-            BitSet instructedRegions = source.bundle().inputs().listInstructedRegions(claim.startS(), claim.endS());
+            BitSet instructedRegions =
+                source.bundle().inputs().listInstructedRegions(claim.startS(), claim.endS());
             if (instructedRegions.get(getRegionIndex(claim))) {
               instructedClaims.add(claim);
             }
             targetsByRegion
                 .computeIfAbsent(getRegionIndex(claim), _ -> new ArrayList<>())
-                .add(new Target(requireNonNull(evidenceByClaim.get(claim)), instructedRegions,
- isRevised(claim) ? source.bundle().inputs().meterCorrections() : MeterCorrections.NONE));
+                .add(
+                    new Target(
+                        requireNonNull(evidenceByClaim.get(claim)),
+                        instructedRegions,
+                        isRevised(claim)
+                            ? source.bundle().inputs().meterCorrections()
+                            : MeterCorrections.NONE));
           }
           readPeriod(source, targetsByRegion, isTimely);
         });
@@ -126,7 +132,8 @@ final class BaselineComparison {
   }
 
   /** The readings of a battery that was then in one of {@code instructedRegions} are left out. */
-  private record Target(BaselineEvidence evidence, BitSet instructedRegions, MeterCorrections corrections) {}
+  private record Target(
+      BaselineEvidence evidence, BitSet instructedRegions, MeterCorrections corrections) {}
 
   private void readPeriod(
       Source source, Map<Integer, List<Target>> targetsByRegion, boolean isTimely) {
@@ -169,7 +176,12 @@ final class BaselineComparison {
               .addReading(
                   positions[battery],
                   startSecond + batch.getSecondOffsets()[offset],
-target.corrections().correctEnergy(battery, batch.getSecondOffsets()[offset], batch.getEnergyJoules()[offset]));
+                  target
+                      .corrections()
+                      .correctEnergy(
+                          battery,
+                          batch.getSecondOffsets()[offset],
+                          batch.getEnergyJoules()[offset]));
         }
       }
     }

@@ -1,6 +1,5 @@
 package com.rubicell.vectors;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 
 import com.rubicell.journal.Entry;
@@ -15,7 +14,9 @@ import com.rubicell.model.dispatch.GatewayRegistration;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.HouseholdChange;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -144,7 +145,10 @@ public final class RandomJournals {
     generator.writeRanges();
   }
 
-  /** Like {@link #writeOwnUseJournals}, with a rebalance and measurement revisions. */
+  /**
+   * Like {@link #writeOwnUseJournals}, with a rebalance, measurement revisions and price
+   * restatements.
+   */
   public static void writeRevisedJournals(long seed, Consumer<Entry> consumer) {
     var generator = new RandomJournals(seed, 5, 5, consumer);
     generator.hasRebalance = true;
@@ -208,6 +212,9 @@ public final class RandomJournals {
     if (hasRevisions && !measuredBaselines.isEmpty() && random.nextInt(4) == 0) {
       reviseMeasurements();
     }
+    if (hasRevisions && random.nextInt(8) == 0) {
+      journals.appendEntry(new PriceRestatement(createLadders(drawPeriod())));
+    }
     long futurePeriod = getCurrentPeriod() + random.nextInt(1, 4);
     int[] batteries = {random.nextInt(shardByBattery.size())};
     switch (random.nextInt(lastAlgorithmVersion == 1 ? 32 : lastAlgorithmVersion < 4 ? 38 : 46)) {
@@ -245,7 +252,7 @@ public final class RandomJournals {
               journals.appendConstantInstruction(
                   "i-" + instructionIndexes.size(), drawRegion(), 0, 1, 0));
       case 38, 39, 40, 41 -> writeMeasuredBaseline(getCurrentPeriod() + random.nextInt(2));
-      case 42, 43 -> writeLadder(futurePeriod - 1);
+      case 42, 43 -> journals.appendEntry(createLadders(futurePeriod - 1));
       case 44, 45 -> writeOfflineBatteries(futurePeriod - 1);
       default -> writeReadings();
     }
@@ -283,7 +290,7 @@ public final class RandomJournals {
                 .toList()));
   }
 
-  private void writeLadder(long period) {
+  private BidOfferLadders createLadders(long period) {
     List<BidOfferLadders.Pair> pairs =
         IntStream.of(-4, -2, -1, 1, 2, 3)
             .filter(pairId -> Math.abs(pairId) == 2 || random.nextBoolean())
@@ -292,9 +299,8 @@ public final class RandomJournals {
                     new BidOfferLadders.Pair(
                         pairId, Math.abs(drawWatts()) / 2, drawPrice(), drawPrice()))
             .toList();
-    journals.appendEntry(
-        new BidOfferLadders(
-            CALLER, period, List.of(new BidOfferLadders.RegionLadder(drawRegion(), pairs))));
+    return new BidOfferLadders(
+        CALLER, period, List.of(new BidOfferLadders.RegionLadder(drawRegion(), pairs)));
   }
 
   private void enrolBatteries() {

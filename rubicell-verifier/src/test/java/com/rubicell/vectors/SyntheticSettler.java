@@ -1,14 +1,14 @@
 package com.rubicell.vectors;
 
-import com.rubicell.verifier.replay.MeasurementReviser;
-import com.rubicell.verifier.replay.LatestRevisions;
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.attestation.MerkleFrontier;
 import com.rubicell.attestation.StatementClaim;
 import com.rubicell.journal.Entry;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.SealFiles;
+import com.rubicell.verifier.replay.LatestRevisions;
+import com.rubicell.verifier.replay.MeasurementReviser;
 import com.rubicell.verifier.replay.PreparedSeal;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;

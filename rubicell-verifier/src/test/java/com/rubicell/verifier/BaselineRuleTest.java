@@ -1,8 +1,5 @@
 package com.rubicell.verifier;
 
-import com.rubicell.model.dispatch.SystemPrice;
-import com.rubicell.model.dispatch.Cut;
-import com.rubicell.model.dispatch.Seal;
 import static com.rubicell.vectors.SyntheticJournals.CALLER;
 import static com.rubicell.vectors.WorkedExamples.PERIOD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -13,11 +10,16 @@ import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.Pair;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
+import com.rubicell.model.dispatch.BidOfferPrices;
+import com.rubicell.model.dispatch.Cut;
 import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.PriceRestatement;
+import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.ShardRebalance;
+import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
@@ -329,7 +331,15 @@ class BaselineRuleTest {
       Seal seal = journals.cutJournals(PERIOD, /* reviseAll= */ false);
       List<Cut> cuts = List.of(seal.cuts().get(0), seal.cuts().get(1), new Cut(2, 0, Digest.ZERO));
       journals.appendEntry(
-          new Seal(1, Digest.ZERO, PERIOD, PERIOD, cuts, seal.periods(), false, seal.carriedStateDigest()));
+          new Seal(
+              1,
+              Digest.ZERO,
+              PERIOD,
+              PERIOD,
+              cuts,
+              seal.periods(),
+              false,
+              seal.carriedStateDigest()));
       SettledStatement first = settler.settleNewSeals().getLast();
       assertEquals(4000, first.statement().energy().meteredJ());
       // Makes the next seal list the period.
@@ -343,6 +353,33 @@ class BaselineRuleTest {
     batch.addReading(0, 1, 7, 0);
     journals.appendReadings(0, PERIOD, batch.encode());
     assertEquals(expectedJoules + 7, settlePeriod().energy().meteredJ());
+    verifyWithBothVerifiers("revision 1");
+  }
+
+  /** A booking was settled at 120 GBP/MWh, and its period's prices are imported again. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 50000000, 100000, true",
+    "4, 12000000, 24000, false",
+    "3, 50000000, 24000, false"
+  })
+  void restatesThePricesOfAClosedPeriod(
+      int version, long price, long expectedPence, boolean isShown) throws IOException {
+    startJournals(GB_BALANCING.withVersion(version), 1);
+    journals.appendEntry(createLadders(12_000_000));
+    importBaseline(0);
+    journals.appendBooking("a", START_MILLIS, 4_000_000, 1800, 0);
+    settlePeriod();
+
+    var restatement = new PriceRestatement(createLadders(price));
+    journals.appendEntry(restatement);
+    Statement statement = settlePeriod();
+
+    assertEquals(
+        expectedPence, statement.regions().getFirst().gbBalancing().offerPence().longValueExact());
+    assertEquals(
+        isShown ? Digest.compute(restatement.encode()) : null,
+        getAssessment(statement).priceRestatement());
     verifyWithBothVerifiers("revision 1");
   }
 
@@ -496,6 +533,12 @@ class BaselineRuleTest {
     if (count > 1) {
       journals.enrolBatteries("north", 0, count - 1, 0);
     }
+  }
+
+  private static BidOfferLadders createLadders(long offerPrice) {
+    return new BidOfferPrices(
+            CALLER, PERIOD, List.of(new BidOfferPrices.RegionPrices(0, offerPrice, 0)))
+        .toLadders();
   }
 
   private void importBaseline(long watts) {

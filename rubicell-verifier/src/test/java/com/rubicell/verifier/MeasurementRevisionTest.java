@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Three homes are measured in {@link #PERIOD}, and instructed for the first minute of a later
+ * Three homes are measured in the first period, and instructed for the first minute of a later
  * period. At {@link #PRICE}, 1 kJ is a penny.
  */
 class MeasurementRevisionTest {
@@ -57,7 +57,8 @@ class MeasurementRevisionTest {
     "4000, 4000, 60, -60, 60000"
   })
   void paysAgainstTheLateReadingsOfTheMeasuredSeconds(
-      long levelWatts, int outputWatts, long firstPence, long lastPence, long deliveredJoules) throws IOException {
+      long levelWatts, int outputWatts, long firstPence, long lastPence, long deliveredJoules)
+      throws IOException {
     startJournals(5);
     appendTimelyReadings(1000, 1000);
     instructRegion(3000, levelWatts, 1000, 1000, outputWatts - 2000);
@@ -68,7 +69,8 @@ class MeasurementRevisionTest {
 
     assertEquals(5000, getBaselineWatts(statement));
     assertEquals(lastPence, statement.netPence());
-    assertEquals(deliveredJoules, statement.regions().getFirst().assessment().deliveredJ().longValueExact());
+    assertEquals(
+        deliveredJoules, statement.regions().getFirst().assessment().deliveredJ().longValueExact());
     verifyBundles(false);
   }
 
@@ -177,8 +179,7 @@ class MeasurementRevisionTest {
 
   /** A cease shortly before the instruction keeps the measurement from being outdated. */
   private Measurement instructRegion(long measuredWatts, long levelWatts, int... wattsByBattery) {
-    var measurement =
-        new Measurement(0, measuredWatts, START_SECOND + 5, START_SECOND + 15);
+    var measurement = new Measurement(0, measuredWatts, START_SECOND + 5, START_SECOND + 15);
     long startMillis = journals.getPeriodStartMillis(instructedPeriod);
     journals.appendEntry(new MeasuredBaseline(CALLER, instructedPeriod, List.of(measurement)));
     journals.advanceTime(startMillis - 10_000);

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.fleet;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.metering.ShardMap;
 import com.rubicell.model.dispatch.ArchiveProgress;
@@ -10,6 +9,7 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.EpochChange;
 import com.rubicell.model.dispatch.Genesis;
 import com.rubicell.model.dispatch.KeyAnnouncement;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.RefusedAttempts;
 import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.RulesetEntry;

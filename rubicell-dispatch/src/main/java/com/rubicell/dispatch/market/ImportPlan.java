@@ -11,6 +11,7 @@ import com.rubicell.model.dispatch.DerivedBaseline;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MarketImportRecord.Change;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.SystemPrice;
 import com.rubicell.model.dispatch.SystemPriceVersion;
 import com.rubicell.settlement.market.BaselineSegments;
@@ -140,6 +141,7 @@ public final class ImportPlan {
   private void planPrices(BidOfferLadders proposal) {
     List<RegionLadder> accepted = new ArrayList<>();
     List<RegionLadder> carried = new ArrayList<>();
+    List<RegionLadder> restated = new ArrayList<>();
     for (RegionLadder prices : proposal.regions()) {
       int regionIndex = prices.regionIndex();
       Optional<RegionLadder> previous = ledger.findPrices(regionIndex, period, currentPeriod);
@@ -150,8 +152,9 @@ public final class ImportPlan {
       RegionMarket region = ledger.getRegion(regionIndex);
       Optional<RegionLadder> imported = region.findImportedPrices(period);
       boolean isEqual = previous.equals(Optional.of(prices));
+      boolean isRestated = ledger.needsRestatement(regionIndex, period, currentPeriod);
       Result result;
-      if (refusal.isEmpty() && imported.isEmpty()) {
+      if (isRestated || (refusal.isEmpty() && imported.isEmpty())) {
         result = Result.ADDED;
       } else {
         result = isEqual ? Result.UNCHANGED : refusal.orElse(Result.CHANGED);
@@ -165,7 +168,10 @@ public final class ImportPlan {
                   listPrices(prices),
                   previous.map(RegionLadder::pairs).orElse(List.of()),
                   prices.pairs()));
-      if (needsEntry) {
+      if (isRestated) {
+        restated.add(prices);
+      }
+      if (needsEntry && !isRestated) {
         accepted.add(prices);
       } else if (period >= currentPeriod
           && result != Result.PERIOD_HAS_BEGUN
@@ -178,6 +184,9 @@ public final class ImportPlan {
             ledger, period, Stream.concat(accepted.stream(), carried.stream()).toList());
     if (!accepted.isEmpty()) {
       entries.add(new BidOfferLadders(proposal.caller(), period, accepted));
+    }
+    if (!restated.isEmpty()) {
+      entries.add(new PriceRestatement(new BidOfferLadders(proposal.caller(), period, restated)));
     }
     if (!carried.isEmpty()) {
       entries.add(new CarriedLadders(new BidOfferLadders(proposal.caller(), period, carried)));

@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.PriceReset;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.RulesetWithdrawal;
@@ -135,7 +136,14 @@ public final class MarketLedger {
                       getOrAddRegion(region.regionIndex())
                           .addMeasurement(
                               baseline.period(), region, hasOwnUseRule(baseline.period())));
-      case PriceReset _ -> marketByRegion.values().forEach(RegionMarket::clearImportedPrices);
+      case PriceReset _ ->
+          marketByRegion.values().forEach(region -> region.resetPrices(this::isRestatable));
+      case PriceRestatement(BidOfferLadders ladders) -> {
+        for (RegionLadder region : ladders.regions()) {
+          getOrAddRegion(region.regionIndex())
+              .addPrices(ladders.period(), region, /* isImported= */ false);
+        }
+      }
       case IdleOutput(var regions) ->
           regions.forEach(region -> getOrAddRegion(region.regionIndex()).setIdleOutput(region));
       case DerivedBaseline derived -> applyEntry(derived.toBaseline(getPeriodSeconds()));
@@ -257,8 +265,19 @@ public final class MarketLedger {
     boolean isFinal =
         isFixed(regionIndex, period)
             || hasUnknownPrices(period)
+            || needsRestatement(regionIndex, period, currentPeriod)
             || (period <= currentPeriod && (journaled.isPresent() || !hasSpanRule(period)));
     return isFinal ? journaled : region.findLastImportedPrices(period);
+  }
+
+  /** Returns whether settlement may have outdated prices that no ordinary entry would replace. */
+  boolean needsRestatement(int regionIndex, long period, long currentPeriod) {
+    return getRegion(regionIndex).hasUnconfirmedPrices(period)
+        && (period <= currentPeriod || isFixed(regionIndex, period));
+  }
+
+  private boolean isRestatable(long period) {
+    return timeline.usesMarketInputs(period) && hasOwnUseRule(period);
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** One region's prices and baselines, for the periods that are not closed. */
 final class RegionMarket {
@@ -25,6 +27,9 @@ final class RegionMarket {
 
   private final NavigableMap<Long, List<Baseline.Segment>> baselines = new TreeMap<>();
   private final TreeSet<Long> coveredPeriods = new TreeSet<>();
+
+  /** The periods whose prices a restore may have lost. A covered one stays after it closes. */
+  private final TreeSet<Long> unconfirmedPeriods = new TreeSet<>();
 
   /** The measured baseline that settlement would use for each period. */
   private final NavigableMap<Long, Measurement> measurements = new TreeMap<>();
@@ -66,7 +71,8 @@ final class RegionMarket {
       @Since(6) List<PeriodMeasurement> measurements,
       @Since(6) Optional<Measurement> lastMeasurement,
       @Since(6) List<PeriodRange> fixedRanges,
-      @Since(7) Optional<Measurement> idleOutput) {
+      @Since(7) Optional<Measurement> idleOutput,
+      @Since(7) List<Long> unconfirmedPeriods) {
     static final Snapshot EMPTY =
         new Snapshot(
             List.of(),
@@ -76,7 +82,8 @@ final class RegionMarket {
             List.of(),
             Optional.empty(),
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            List.of());
   }
 
   RegionMarket(Snapshot snapshot) {
@@ -87,6 +94,7 @@ final class RegionMarket {
     snapshot.measurements().forEach(item -> measurements.put(item.period(), item.measurement()));
     lastMeasurement = snapshot.lastMeasurement();
     idleOutput = snapshot.idleOutput();
+    unconfirmedPeriods.addAll(snapshot.unconfirmedPeriods());
     snapshot.fixedRanges().forEach(range -> fixBaselines(range.firstPeriod(), range.lastPeriod()));
   }
 
@@ -105,11 +113,13 @@ final class RegionMarket {
         fixedRanges.entrySet().stream()
             .map(entry -> new PeriodRange(entry.getKey(), entry.getValue()))
             .toList(),
-        idleOutput);
+        idleOutput,
+        List.copyOf(unconfirmedPeriods));
   }
 
   void addPrices(long period, RegionLadder prices, boolean isImported) {
     journaledPrices.put(period, prices);
+    unconfirmedPeriods.remove(period);
     if (isImported) {
       addImportedPrices(period, prices);
     }
@@ -124,9 +134,18 @@ final class RegionMarket {
     return pairCount;
   }
 
-  void clearImportedPrices() {
+  /** Forgets the imported prices, and the own prices of the periods that can be restated. */
+  void resetPrices(LongPredicate isRestatable) {
     importedPrices.clear();
     pairCount = 0;
+    Stream.concat(journaledPrices.keySet().stream(), coveredPeriods.stream())
+        .filter(isRestatable::test)
+        .forEach(unconfirmedPeriods::add);
+    journaledPrices.keySet().removeAll(unconfirmedPeriods);
+  }
+
+  boolean hasUnconfirmedPrices(long period) {
+    return unconfirmedPeriods.contains(period);
   }
 
   void setBaseline(long period, List<Baseline.Segment> segments) {
@@ -194,7 +213,8 @@ final class RegionMarket {
     baselines.headMap(period).clear();
     measurements.headMap(period).clear();
     fixedRanges.headMap(period).values().removeIf(lastPeriod -> lastPeriod < period);
-    coveredPeriods.headSet(period).clear();
+    unconfirmedPeriods.headSet(period).retainAll(coveredPeriods);
+    coveredPeriods.headSet(period).retainAll(unconfirmedPeriods);
   }
 
   boolean isCovered(long period) {

@@ -366,6 +366,7 @@ public final class DispatchClient {
           MEASURED_BASELINE,
           IDLE_OUTPUT,
           PRICE_RESET,
+          PRICE_RESTATEMENT,
           MEASUREMENT_REVISION,
           OFFLINE_BATTERIES,
           OFFLINE_BATTERIES_WITH_OWN_USE,

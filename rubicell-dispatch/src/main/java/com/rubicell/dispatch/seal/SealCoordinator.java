@@ -129,7 +129,8 @@ public final class SealCoordinator implements StateMachine {
   /** Returns whether the entry changes a baseline whose period may be over a day old at a seal. */
   private boolean revisesOldMeasurement(EntryHeader header) {
     return header.type() == DispatchEntryType.MEASUREMENT_REVISION.getNumber()
-        && lastSeal.lastClosedPeriod() - header.period() >= SECONDS_PER_DAY / settings.periodSeconds();
+        && lastSeal.lastClosedPeriod() - header.period()
+            >= SECONDS_PER_DAY / settings.periodSeconds();
   }
 
   @Override

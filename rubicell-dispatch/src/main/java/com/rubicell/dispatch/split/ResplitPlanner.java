@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.split;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.FleetChangeStarter;
 import com.rubicell.dispatch.LeaderLog;
@@ -17,6 +16,7 @@ import com.rubicell.model.dispatch.DeclarationChange;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.IdleOutput;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.PriceReset;

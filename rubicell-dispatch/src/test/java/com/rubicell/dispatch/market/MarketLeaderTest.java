@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
 import com.rubicell.model.dispatch.BidOfferPrices;
 import com.rubicell.model.dispatch.BidOfferPrices.RegionPrices;
+import com.rubicell.model.dispatch.CarriedLadders;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.PriceReset;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.model.dispatch.Span;
@@ -49,18 +52,25 @@ class MarketLeaderTest {
   }
 
   @Test
-  void refusesALaterPeriodAfterAPriceResetUntilPricesAreImported() {
+  void refusesEveryPeriodAfterAPriceResetUntilPricesAreImported() {
     MarketLedger ledger = createLedger(4, List.of());
     ledger.applyEntry(new PriceReset());
     MarketLeader leader = createLeader(ledger);
     leader.prepareNextPeriod(10_000);
     assertEquals(List.of(), entries);
-    assertFalse(isRefused(leader, 0, new Span(15_000, 20_000), 15_000));
+    assertTrue(isRefused(leader, 0, new Span(15_000, 20_000), 15_000));
     assertTrue(isRefused(leader, 0, new Span(20_000, 30_000), 15_000));
 
     leader.appendEntry(new BidOfferPrices("test", 2, PRICES), 15_000);
 
     assertFalse(isRefused(leader, 0, new Span(20_000, 90_000), 15_000));
+    assertTrue(isRefused(leader, 0, new Span(15_000, 20_000), 15_000));
+
+    BidOfferLadders ladders = new BidOfferPrices("test", 1, PRICES).toLadders();
+    List<DispatchEntry> imported = leader.planImport(ladders, 15_000).getEntries();
+    assertEquals(List.of(new PriceRestatement(ladders), new CarriedLadders(ladders)), imported);
+    imported.forEach(entry -> leader.appendEntry(entry, 15_000));
+    assertFalse(isRefused(leader, 0, new Span(15_000, 20_000), 15_000));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package com.rubicell.dispatch.market;
 
-import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -13,6 +12,7 @@ import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RulesetEntry;
 import com.rubicell.settlement.Ruleset;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;

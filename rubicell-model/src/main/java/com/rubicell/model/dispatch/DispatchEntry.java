@@ -84,7 +84,8 @@ public sealed interface DispatchEntry
         IdleOutput,
         ZoneSharesBatch,
         PriceReset,
-        MeasurementRevision {
+        MeasurementRevision,
+        PriceRestatement {
 
   /** Returns the type number for the entry's header. */
   default int getType() {

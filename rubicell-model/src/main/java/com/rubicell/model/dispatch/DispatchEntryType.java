@@ -89,7 +89,9 @@ public enum DispatchEntryType {
   ZONE_SHARES_BATCH(113, ZoneSharesBatch.class, 7),
   PRICE_RESET(110, PriceReset.class, 7),
   @Since(7)
-  MEASUREMENT_REVISION(111, MeasurementRevision.class, 7);
+  MEASUREMENT_REVISION(111, MeasurementRevision.class, 7),
+  @Since(7)
+  PRICE_RESTATEMENT(112, PriceRestatement.class, 7);
 
   private static final Map<Integer, DispatchEntryType> BY_NUMBER =
       Arrays.stream(values())
@@ -156,7 +158,8 @@ public enum DispatchEntryType {
       case OFFLINE_BATTERIES_WITH_OWN_USE -> OFFLINE_BATTERIES;
       case ZONE_SHARES_BATCH -> ZONE_SHARES;
       case SYSTEM_PRICE_VERSION -> SYSTEM_PRICE;
-      case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS -> BID_OFFER_PRICES;
+      case CARRIED_PRICES, BID_OFFER_LADDERS, CARRIED_LADDERS, PRICE_RESTATEMENT ->
+          BID_OFFER_PRICES;
       case METER_CORRECTION_PROPOSAL, METER_CORRECTION_DECISION -> METER_CORRECTION;
       case MEASURED_BASELINE, MEASUREMENT_REVISION, DERIVED_BASELINE -> BASELINE;
       case FLEET_IMPORT_PART_WITH_RESERVES, FLEET_IMPORT_PART_WITH_ZONES -> FLEET_IMPORT_PART;

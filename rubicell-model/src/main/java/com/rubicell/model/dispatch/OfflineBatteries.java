@@ -12,7 +12,9 @@ import com.rubicell.protocol.Since;
 public record OfflineBatteries(
     String caller, long period, int[] batteryIndexes, @Since(7) int[] ownUseWatts)
     implements DispatchEntry {
-  /** Before the own-use rule, at most one in this many of a region's batteries counts as offline. */
+  /**
+   * Before the own-use rule, at most one in this many of a region's batteries counts as offline.
+   */
   public static final int BATTERIES_PER_OFFLINE_BATTERY = 10;
 
   public OfflineBatteries {

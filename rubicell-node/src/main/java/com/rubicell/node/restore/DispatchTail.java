@@ -1,12 +1,12 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Instruction;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.dispatch.StatementDigest;
 import java.util.List;

@@ -1,6 +1,5 @@
 package com.rubicell.node.restore;
 
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.dispatch.DispatchReplica;
 import com.rubicell.model.dispatch.ArchiveProgress;
 import com.rubicell.model.dispatch.AvailabilityEntry;
@@ -35,6 +34,7 @@ import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.model.dispatch.MarketImportRecord;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.MeterCorrectionDecision;
 import com.rubicell.model.dispatch.MeterCorrectionProposal;
@@ -43,6 +43,7 @@ import com.rubicell.model.dispatch.Overtake;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.PowerLimitEntry;
 import com.rubicell.model.dispatch.PriceReset;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.model.dispatch.RatingRestatement;
 import com.rubicell.model.dispatch.Refusal;
@@ -159,6 +160,7 @@ record EntryDependencies(DispatchReplica state, ClusterSettings settings) {
           Arrays.stream(offline.batteryIndexes())
               .allMatch(index -> index < state.getBatteryCount());
       case CarriedLadders carried -> canApplyEntry(carried.ladders(), timeMillis);
+      case PriceRestatement restatement -> canApplyEntry(restatement.ladders(), timeMillis);
       case CarriedPrices carried -> canApplyEntry(carried.prices(), timeMillis);
       case RulesetEntry _, RulesetWithdrawal _ -> leavesValidRulesets(entry);
       case Instruction instruction -> hasSplitOffsets(instruction.regions());

@@ -1,6 +1,5 @@
 package com.rubicell.settlement.market;
 
-import java.util.stream.Stream;
 import static com.rubicell.settlement.LondonCalendar.SECONDS_PER_DAY;
 
 import com.rubicell.model.dispatch.DerivedBaseline;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Derives baselines from published statements, by the method of docs/spec/baselines.md. An api node
@@ -56,7 +56,8 @@ public final class LikeDayBaselines {
       int periodSeconds,
       Map<String, RegionOutput> outputByRegion) {}
 
-  private record RegionOutput(long joules, long countedCount, long expectedCount, boolean isUsable) {}
+  private record RegionOutput(
+      long joules, long countedCount, long expectedCount, boolean isUsable) {}
 
   /**
    * Uses the statements up to the seal that closed {@code latestPeriod}, and that period's fleet.
@@ -66,7 +67,8 @@ public final class LikeDayBaselines {
   }
 
   /** {@code method} is {@link #METHOD} or {@link #FIRST_METHOD}. */
-  public LikeDayBaselines(Statements statements, long latestPeriod, String method) throws IOException {
+  public LikeDayBaselines(Statements statements, long latestPeriod, String method)
+      throws IOException {
     this.method = method;
     this.statements = statements;
     latest = readSummary(latestPeriod, 0);
@@ -139,7 +141,8 @@ public final class LikeDayBaselines {
     long countedCount = days.stream().mapToLong(RegionOutput::countedCount).sum();
     return Rounding.divideAndRound(
         dividend.multiply(
-            BigInteger.valueOf(Math.min(mostComplete.countedCount(), mostComplete.expectedCount()))),
+            BigInteger.valueOf(
+                Math.min(mostComplete.countedCount(), mostComplete.expectedCount()))),
         multiplyValues(countedCount * periodSeconds, mostComplete.expectedCount()));
   }
 

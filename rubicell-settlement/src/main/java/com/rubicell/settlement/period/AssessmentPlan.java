@@ -198,8 +198,9 @@ public final class AssessmentPlan {
 
   private void markOffline(int battery, int region, int window, int ownUseWatts) {
     if (firstOfflineWindows[battery] == Byte.MAX_VALUE
-        && (hasOwnUseRule || offlineCountByRegion[region]
-            < batteryCountByRegion[region] / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY)) {
+        && (hasOwnUseRule
+            || offlineCountByRegion[region]
+                < batteryCountByRegion[region] / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY)) {
       firstOfflineWindows[battery] = (byte) window;
       ownUseWattsByBattery.put(battery, ownUseWatts);
       offlineCountByRegion[region]++;

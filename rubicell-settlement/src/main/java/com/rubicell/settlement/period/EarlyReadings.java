@@ -1,7 +1,7 @@
 package com.rubicell.settlement.period;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import com.rubicell.model.reading.ReadingBatch;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -51,7 +51,8 @@ final class EarlyReadings {
       readings.decode(batch.payload(), periodSeconds);
       for (int i = 0; i < readings.getReadingCount(); i++) {
         if (!keys.add(
-            (long) readings.getBatteryIndexes()[i] * periodSeconds + readings.getSecondOffsets()[i])) {
+            (long) readings.getBatteryIndexes()[i] * periodSeconds
+                + readings.getSecondOffsets()[i])) {
           return true;
         }
       }

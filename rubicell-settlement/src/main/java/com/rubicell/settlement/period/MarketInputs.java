@@ -1,8 +1,7 @@
 package com.rubicell.settlement.period;
 
-import java.util.HashMap;
-import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.journal.Entry;
+import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BidOfferLadders;
 import com.rubicell.model.dispatch.BidOfferLadders.RegionLadder;
@@ -15,10 +14,13 @@ import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
+import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.model.dispatch.OfflineBatteries;
+import com.rubicell.model.dispatch.PriceRestatement;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SystemPrice;
+import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.algorithm.AcceptedSpan;
 import com.rubicell.settlement.algorithm.PeriodInterval;
@@ -27,6 +29,7 @@ import com.rubicell.settlement.algorithm.RegionBaseline;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +44,7 @@ public final class MarketInputs {
   private final List<MeterCorrection> meterCorrections = new ArrayList<>();
   private final List<OfflineList> offlineLists = new ArrayList<>();
   private final Map<Measurement, RevisedPower> revisionByMeasurement = new HashMap<>();
+  private final Map<Integer, Digest> restatementByRegion = new TreeMap<>();
   private final PeriodInterval interval;
   private final boolean hasBaselineRule;
   private final boolean hasOwnUseRule;
@@ -85,6 +89,11 @@ public final class MarketInputs {
                     region -> applyLadder(index, isBeforePeriod, RegionLadder.fromPrices(region)));
         case BidOfferLadders ladders ->
             ladders.regions().forEach(region -> applyLadder(index, isBeforePeriod, region));
+        case PriceRestatement(BidOfferLadders ladders)
+            when hasOwnUseRule && ruleset instanceof Ruleset.GbBalancing ->
+            ladders
+                .regions()
+                .forEach(region -> restateLadder(entry.header(), isBeforePeriod, region));
         case MeterCorrection correction when hasBaselineRule -> meterCorrections.add(correction);
         case OfflineBatteries offline -> offlineLists.add(new OfflineList(timeMillis, offline));
         default -> {}
@@ -99,6 +108,7 @@ public final class MarketInputs {
         || entryType == DispatchEntryType.BID_OFFER_PRICES.getNumber()
         || entryType == DispatchEntryType.BID_OFFER_LADDERS.getNumber()
         || entryType == DispatchEntryType.MEASUREMENT_REVISION.getNumber()
+        || entryType == DispatchEntryType.PRICE_RESTATEMENT.getNumber()
         || isFinalAtClose(entryType)
         || entryType == DispatchEntryType.SYSTEM_PRICE.getNumber();
   }
@@ -113,6 +123,14 @@ public final class MarketInputs {
   /** Lists the derived baselines that applied, even if a later entry replaced them. */
   public List<DerivedBaseline> listDerivedBaselines() {
     return Collections.unmodifiableList(derivedBaselines);
+  }
+
+  /**
+   * Returns, by region index, the payload hash of the last restatement that changed the final
+   * prices of an instruction.
+   */
+  public Map<Integer, Digest> getRestatements() {
+    return Collections.unmodifiableMap(restatementByRegion);
   }
 
   public boolean hasMeasurementRevisions() {
@@ -133,7 +151,9 @@ public final class MarketInputs {
     return new RegionBaseline(
         interval,
         baselineByRegion.getOrDefault(regionIndex, List.of()),
-        measurementsByRegion.getOrDefault(regionIndex, List.of()).stream().map(this::reviseStep).toList(),
+        measurementsByRegion.getOrDefault(regionIndex, List.of()).stream()
+            .map(this::reviseStep)
+            .toList(),
         instructedSeconds);
   }
 
@@ -170,6 +190,16 @@ public final class MarketInputs {
     } else if (entryIndex < fixingIndex && fixingIndex != RegionSchedule.NOT_FIXED) {
       ladderByRegion.putIfAbsent(ladder.regionIndex(), ladder);
     }
+  }
+
+  private void restateLadder(EntryHeader header, boolean isBeforePeriod, RegionLadder ladder) {
+    long fixingIndex = getFixingIndex(ladder.regionIndex());
+    if (fixingIndex != RegionSchedule.NOT_FIXED
+        && (header.index() > fixingIndex || !isBeforePeriod)
+        && !ladder.equals(getLadder(ladder.regionIndex()))) {
+      restatementByRegion.put(ladder.regionIndex(), header.payloadHash());
+    }
+    ladderByRegion.put(ladder.regionIndex(), ladder);
   }
 
   private void applyMeasurement(long entryIndex, boolean isBeforePeriod, Measurement measurement) {

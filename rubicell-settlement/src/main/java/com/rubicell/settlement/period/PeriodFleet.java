@@ -54,7 +54,9 @@ public record PeriodFleet(
     int[] positions = new int[getBatteryCount()];
     for (int battery = 0; battery < positions.length; battery++) {
       positions[battery] =
-          expectedReadingCounts[battery] > 0 ? batteryCounts[regionIndexes[battery]]++ : NO_POSITION;
+          expectedReadingCounts[battery] > 0
+              ? batteryCounts[regionIndexes[battery]]++
+              : NO_POSITION;
     }
     return positions;
   }

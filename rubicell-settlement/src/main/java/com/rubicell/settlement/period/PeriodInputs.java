@@ -1,6 +1,5 @@
 package com.rubicell.settlement.period;
 
-import java.util.BitSet;
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.settlement.CarriedInputs;
@@ -10,6 +9,7 @@ import com.rubicell.settlement.algorithm.AcceptedSpan;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.PowerProfile;
 import com.rubicell.settlement.algorithm.RegionInstruction;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -331,7 +331,8 @@ public final class StatementBuilder {
         deliveries.stream().map(WindowDelivery::minJoules).reduce(BigInteger.ZERO, BigInteger::add),
         sumValues(deliveries, WindowDelivery::cappedJoules),
         sumValues(deliveries, WindowDelivery::missingReadingCount),
-        plan.getOfflineCount(region));
+        plan.getOfflineCount(region),
+        inputs.market().getRestatements().get(region));
   }
 
   private AppliedSystemPrice selectSystemPrice(Ruleset.GbBalancing ruleset) {

@@ -95,6 +95,8 @@ public record Statement(
    * @param baselineChanges the measurements that follow {@code measuredBaseline}, if there are any
    * @param instructedJ the magnitude of the instructed energy less the baseline
    * @param deliveredJ the least energy in those directions that the readings allow
+   * @param priceRestatement the payload hash of an entry that changed the prices after they were
+   *     final
    */
   public record Assessment(
       long baselineJ,
@@ -106,7 +108,8 @@ public record Statement(
       BigInteger deliveredJ,
       long cappedJ,
       long readingsMissing,
-      int offlineBatteries) {}
+      int offlineBatteries,
+      @Nullable Digest priceRestatement) {}
 
   /** A region's meter corrections, and its totals less those of the original readings. */
   public record CorrectionEffect(

@@ -202,6 +202,9 @@ public final class StatementWriter {
       endContainer('}');
     }
     writeInt("offline_batteries", assessment.offlineBatteries());
+    if (assessment.priceRestatement() != null) {
+      writeString("price_restatement", assessment.priceRestatement().toHex());
+    }
     writeLong("readings_missing", assessment.readingsMissing());
     writeInt("seconds_with_imported_baseline", assessment.secondsWithImportedBaseline());
     writeInt("seconds_without_baseline", assessment.secondsWithoutBaseline());

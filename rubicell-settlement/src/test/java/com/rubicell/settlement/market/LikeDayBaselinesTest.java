@@ -85,7 +85,8 @@ class LikeDayBaselinesTest implements LikeDayBaselines.Statements {
 
     DerivedBaseline derived =
         new LikeDayBaselines(this, parsePeriod("2027-01-11T12:00"), method)
-            .deriveBaseline("administrator:test", parsePeriod("2027-01-11T17:00"), List.of("north"));
+            .deriveBaseline(
+                "administrator:test", parsePeriod("2027-01-11T17:00"), List.of("north"));
 
     assertEquals(method, derived.method());
     assertEquals(List.of(new DerivedBaseline.Level(0, expectedWatts)), derived.regions());

@@ -74,6 +74,7 @@ public enum RestrictionKind {
           MEASURED_BASELINE,
           IDLE_OUTPUT,
           PRICE_RESET,
+          PRICE_RESTATEMENT,
           MEASUREMENT_REVISION,
           OFFLINE_BATTERIES,
           OFFLINE_BATTERIES_WITH_OWN_USE,

@@ -1,8 +1,8 @@
 package com.rubicell.verifier.bundle;
 
-import java.util.Comparator;
 import com.rubicell.journal.EntryHeader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Consecutive payloads of one file: the unit of parallel replay. {@code headers} is not empty. */

@@ -1,12 +1,12 @@
 package com.rubicell.verifier.replay;
 
-import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.CarriedState;
+import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealFiles;
 import com.rubicell.verifier.bundle.SealedFileReader;

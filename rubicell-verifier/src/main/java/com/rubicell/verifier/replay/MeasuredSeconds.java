@@ -66,7 +66,8 @@ final class MeasuredSeconds {
   }
 
   /** Adds a claimed reading that was journaled {@code ageMillis} after the end of its second. */
-  void addReading(int position, long ageMillis, int joules, int correctedJoules, boolean isEligible) {
+  void addReading(
+      int position, long ageMillis, int joules, int correctedJoules, boolean isEligible) {
     boolean isTimely = ageMillis <= MAX_TIMELY_AGE_MILLIS;
     hasLateOrCorrectedReading |= !isTimely || correctedJoules != joules;
     if (isTimely) {
@@ -82,7 +83,8 @@ final class MeasuredSeconds {
     if (!hasLateOrCorrectedReading) {
       return measurement.watts();
     }
-    long listedJoules = secondCount * ownUseWattsByPosition.values().intStream().asLongStream().sum();
+    long listedJoules =
+        secondCount * ownUseWattsByPosition.values().intStream().asLongStream().sum();
     long unlistedCount = (long) secondCount * (batteryCount - ownUseWattsByPosition.size());
     // The leader's assumption for all the values that neither a timely reading nor a list explains.
     long assumedJoules = secondCount * measurement.watts() - listedJoules - timely.joules;

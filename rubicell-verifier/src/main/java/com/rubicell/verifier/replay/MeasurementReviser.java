@@ -1,12 +1,12 @@
 package com.rubicell.verifier.replay;
 
-import com.rubicell.settlement.period.AssessmentPlan;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.MeasurementRevision;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.settlement.algorithm.PeriodInterval;
 import com.rubicell.settlement.algorithm.RegionBaseline.Step;
+import com.rubicell.settlement.period.AssessmentPlan;
 import com.rubicell.settlement.period.PeriodFleet;
 import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.verifier.bundle.VerificationException;
@@ -95,12 +95,14 @@ public final class MeasurementReviser {
       secondsByStep.put(step, seconds);
       streamPeriods(original)
           .filter(revisions::hasPeriod)
-          .forEach(other -> secondsByPeriod.computeIfAbsent(other, _ -> new ArrayList<>()).add(seconds));
+          .forEach(
+              other -> secondsByPeriod.computeIfAbsent(other, _ -> new ArrayList<>()).add(seconds));
     }
     addOwnUse(inputs, inputs, positions, List.copyOf(secondsByStep.values()));
     // The lists of all periods must precede the first reading.
     secondsByPeriod.forEach(
-        (other, seconds) -> addOwnUse(readInputs(other, revisions).inputs(), inputs, positions, seconds));
+        (other, seconds) ->
+            addOwnUse(readInputs(other, revisions).inputs(), inputs, positions, seconds));
     secondsByPeriod.forEach(
         (other, seconds) -> addReadings(readInputs(other, revisions), fleet, positions, seconds));
     var rows = new ArrayList<MeasurementRevision.Row>();
@@ -170,7 +172,9 @@ public final class MeasurementReviser {
             .collect(Collectors.groupingBy(seconds -> seconds.getMeasurement().regionIndex()));
     int batteryCount = Math.min(positions.length, source.fleet().getBatteryCount());
     for (int battery = 0; battery < batteryCount; battery++) {
-      if (positions[battery] != PeriodFleet.NO_POSITION && plan.isEverOffline(battery) && !(isEarlier && plan.getOwnUseWatts(battery) == 0)) {
+      if (positions[battery] != PeriodFleet.NO_POSITION
+          && plan.isEverOffline(battery)
+          && !(isEarlier && plan.getOwnUseWatts(battery) == 0)) {
         for (MeasuredSeconds seconds :
             secondsByRegion.getOrDefault(inputs.fleet().regionIndexes()[battery], List.of())) {
           seconds.addOwnUse(positions[battery], plan.getOwnUseWatts(battery));
@@ -196,7 +200,8 @@ public final class MeasurementReviser {
     }
     // A reading that is not early can precede its second by the lead of its gateway's clock.
     source.readBatches(
-        inputs.interval().toMillis(measuredOffsets.nextSetBit(0)) - UnsealedReplay.READING_LEAD_MILLIS,
+        inputs.interval().toMillis(measuredOffsets.nextSetBit(0))
+            - UnsealedReplay.READING_LEAD_MILLIS,
         (header, batch) -> {
           for (int offset = 0; offset < batch.getReadingCount(); offset++) {
             int battery = batch.getBatteryIndexes()[offset];
@@ -212,7 +217,12 @@ public final class MeasurementReviser {
   }
 
   private static void addReading(
-      PeriodInputs inputs, EntryHeader header, ReadingBatch batch, int offset, int position, Target target) {
+      PeriodInputs inputs,
+      EntryHeader header,
+      ReadingBatch batch,
+      int offset,
+      int position,
+      Target target) {
     PeriodInterval interval = inputs.interval();
     int battery = batch.getBatteryIndexes()[offset];
     int secondOffset = batch.getSecondOffsets()[offset];

@@ -1,6 +1,5 @@
 package com.rubicell.verifier.replay;
 
-import java.util.stream.Stream;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Computes the revisions of one period. Settlers continue from a saved state, and the verifier
@@ -153,7 +153,8 @@ record PeriodReplay(JournalSource source, long period, CarriedInputs closingInpu
       var summer = new ReadingSummer(source, inputs);
       List<JournalRange> previousRanges =
           previous.map(state -> state.summary().ranges()).orElse(List.of());
-      // A revised baseline can change a second's direction, and so the sums that its readings are in.
+      // A revised baseline can change a second's direction, and so the sums that its readings are
+      // in.
       boolean isSummedAgain =
           previous.isPresent()
               && countEntries(newMarketEntries, DispatchEntryType.MEASUREMENT_REVISION) > 0

@@ -17,7 +17,8 @@ record SettledInputs(JournalSource source, PeriodInputs inputs, List<JournalRang
   void readBatches(long startMillis, BiConsumer<EntryHeader, ReadingBatch> consumer) {
     List<PayloadChunk> chunks = source.splitReadingPayloads(ranges, inputs.interval().period());
     var batch = new ReadingBatch();
-    for (PayloadChunk chunk : inputs.ranksReadingsByTime() ? PayloadChunk.sortByTime(chunks) : chunks) {
+    for (PayloadChunk chunk :
+        inputs.ranksReadingsByTime() ? PayloadChunk.sortByTime(chunks) : chunks) {
       if (chunk.headers().getLast().timeMillis() >= startMillis) {
         source
             .getReader()

@@ -1,15 +1,15 @@
 package com.rubicell.verifier.replay;
 
-import com.rubicell.model.column.IntColumn;
-import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.journal.Entry;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.Seal;
 import com.rubicell.model.statement.BundleListing.FileReference;
 import com.rubicell.protocol.RecordCodec;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.BatteryTotalsCsv;
+import com.rubicell.settlement.period.PeriodInputs;
 import com.rubicell.settlement.period.Revision;
 import com.rubicell.settlement.statement.CanonicalJson;
 import com.rubicell.settlement.statement.Statement;

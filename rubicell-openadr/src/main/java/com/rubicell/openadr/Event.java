@@ -90,7 +90,7 @@ record Event(
               new TimeRange(
                   start.plusMillis(Math.multiplyExact(millis, i) / values.size()),
                   start.plusMillis(Math.multiplyExact(millis, i + 1) / values.size()));
-          addSegments(segments, payloadType, range.intersect(lifetime), values.get(i), window);
+          addSegments(segments, payloadType, range, values.get(i), window);
         }
       }
       if (segments.size() > MAX_SEGMENT_COUNT) {
@@ -101,9 +101,13 @@ record Event(
     return segments;
   }
 
-  /** No fleet has the energy for an unbounded setpoint, so that is booked in rolling blocks. */
+  /**
+   * No fleet has the energy for an unbounded setpoint, so that is booked in rolling blocks. The
+   * event's end does not shorten a setpoint's source, so that it keeps its ids and its overrides.
+   */
   private void addSegments(
-      List<Segment> segments, String payloadType, TimeRange range, long watts, TimeRange window) {
+      List<Segment> segments, String payloadType, TimeRange source, long watts, TimeRange window) {
+    TimeRange range = source.intersect(new TimeRange(source.start(), end));
     if (range.intersect(window).isEmpty()) {
       return;
     }
@@ -118,10 +122,10 @@ record Event(
     for (Instant start = range.start().plus(step.multipliedBy(elapsedCount));
         start.isBefore(range.intersect(window).end());
         start = start.plus(step)) {
-      TimeRange block = new TimeRange(start, start.plus(step)).intersect(range);
+      var block = new TimeRange(start, start.plus(step));
       segments.add(
           new Segment(
-              id, programId, block, block, watts, isUnbounded ? step : LEAD_TIME, isFrozen));
+              id, programId, block.intersect(source), block.intersect(range), watts, isUnbounded ? step : LEAD_TIME, isFrozen));
     }
   }
 }

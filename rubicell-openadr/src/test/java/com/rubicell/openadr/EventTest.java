@@ -28,6 +28,14 @@ class EventTest {
       new EventParser(List.of(Event.SETPOINT), Set.of(), List.of());
 
   @Test
+  void truncatedIntervalKeepsItsSource() throws Exception {
+    Segment whole = parseEvent("e", "", START, "PT20M", "[-4]").listSegments(Event.SETPOINT, NOW).getFirst();
+    Segment truncated =
+        parseEvent("e", "'duration': 'PT10M',", START, "PT20M", "[-4]").listSegments(Event.SETPOINT, NOW).getFirst();
+    assertEquals(whole.withRange(new TimeRange(NOW, NOW.plusSeconds(600))), truncated);
+  }
+
+  @Test
   void warmUpReachesTheInstructionsOfItsExample() throws Exception {
     assertEquals(2, EventWarmUp.planBookings(Instant.now()).size());
   }

@@ -125,7 +125,13 @@ record Event(
       var block = new TimeRange(start, start.plus(step));
       segments.add(
           new Segment(
-              id, programId, block.intersect(source), block.intersect(range), watts, isUnbounded ? step : LEAD_TIME, isFrozen));
+              id,
+              programId,
+              block.intersect(source),
+              block.intersect(range),
+              watts,
+              isUnbounded ? step : LEAD_TIME,
+              isFrozen));
     }
   }
 }

@@ -29,9 +29,12 @@ class EventTest {
 
   @Test
   void truncatedIntervalKeepsItsSource() throws Exception {
-    Segment whole = parseEvent("e", "", START, "PT20M", "[-4]").listSegments(Event.SETPOINT, NOW).getFirst();
+    Segment whole =
+        parseEvent("e", "", START, "PT20M", "[-4]").listSegments(Event.SETPOINT, NOW).getFirst();
     Segment truncated =
-        parseEvent("e", "'duration': 'PT10M',", START, "PT20M", "[-4]").listSegments(Event.SETPOINT, NOW).getFirst();
+        parseEvent("e", "'duration': 'PT10M',", START, "PT20M", "[-4]")
+            .listSegments(Event.SETPOINT, NOW)
+            .getFirst();
     assertEquals(whole.withRange(new TimeRange(NOW, NOW.plusSeconds(600))), truncated);
   }
 

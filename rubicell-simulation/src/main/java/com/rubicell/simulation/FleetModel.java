@@ -2,11 +2,13 @@ package com.rubicell.simulation;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.dispatch.BatteryExclusion;
 import com.rubicell.model.dispatch.BatteryMove;
 import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.BatteryRetirement;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.Enrolment;
+import com.rubicell.model.dispatch.ExclusionById;
 import com.rubicell.model.dispatch.FleetChangeBatching;
 import com.rubicell.model.dispatch.RatingChange;
 import com.rubicell.protocol.ClusterSettings;
@@ -14,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -41,6 +45,7 @@ final class FleetModel {
   private final Map<String, Long> retirementSecondById = new HashMap<>();
   private final Queue<BatteryMove> pendingMoves = new ArrayDeque<>();
   private final Map<Integer, Integer> lastRegionByBattery = new HashMap<>();
+  private final Set<String> excludedIds = new HashSet<>();
   private boolean isBatching;
 
   FleetModel(ClusterSettings settings, CommittedJournals journals) {
@@ -59,6 +64,15 @@ final class FleetModel {
 
   boolean hasRetirement(String batteryId) {
     return retirementSecondById.containsKey(batteryId);
+  }
+
+  /** Returns whether a battery of the region has never been excluded or retired. */
+  boolean hasBatteryInService(int regionIndex) {
+    return batteryIds.stream()
+        .filter(batteryId -> !hasRetirement(batteryId) && !excludedIds.contains(batteryId))
+        .anyMatch(
+            batteryId ->
+                findPosition(batteryId, Long.MAX_VALUE).orElseThrow().regionIndex() == regionIndex);
   }
 
   boolean isRetiredAt(String batteryId, long second) {
@@ -145,6 +159,12 @@ final class FleetModel {
               List.of(),
               new int[0],
               new int[0]));
+    } else if (payload instanceof BatteryExclusion exclusion && exclusion.excluded()) {
+      Arrays.stream(exclusion.batteryIndexes())
+          .mapToObj(this::getBatteryId)
+          .forEach(excludedIds::add);
+    } else if (payload instanceof ExclusionById exclusion) {
+      excludedIds.addAll(exclusion.batteryIds());
     } else if (payload instanceof RatingChange change) {
       for (int i = 0; i < change.batteryIndexes().length; i++) {
         addRating(

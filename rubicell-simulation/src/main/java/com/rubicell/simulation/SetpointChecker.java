@@ -258,8 +258,12 @@ final class SetpointChecker {
     } else if (payload.findResplit().isPresent()) {
       Resplit resplit = payload.findResplit().get();
       int regionIndex = resplit.split().regionIndex();
+      // A level may rest on an excluded battery's home, whose changes no setpoint can offset.
+      long shortfallWatts =
+          fleet.hasBatteryInService(regionIndex) ? 0 : resplit.shortfallWatts()[0];
       trimByRegion.put(
-          regionIndex, resplit.split().getTrimWatts(0) - resplit.split().getReleasedWatts(0));
+          regionIndex,
+          resplit.split().getTrimWatts(0) - resplit.split().getReleasedWatts(0) - shortfallWatts);
       checkTerms(index, resplit.split());
       long instructionIndex = resplit.instructionIndex();
       // ScheduleChecker has checked the level, and that a re-split outside its span is all 0 W.

@@ -1,6 +1,8 @@
 package com.rubicell.dispatch.split;
 
 import com.rubicell.dispatch.delivery.leader.LostRoster;
+import com.rubicell.dispatch.fleet.Capacity;
+import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.model.dispatch.RegionSplit;
@@ -57,6 +59,16 @@ public record Correction(
   Correction applyHeldOffsets(BitSet offsets) {
     return new Correction(
         trimThousandths, releasedWatts - ownUse.estimateWatts(offsets, homeWatts));
+  }
+
+  /** Returns those of {@code offsets} that add power in {@code direction} if they are held. */
+  BitSet selectOpposingOffsets(BitSet offsets, Direction direction) {
+    var opposingOffsets = new BitSet();
+    offsets.stream()
+        .filter(
+            offset -> -direction.getSign() * (long) ownUse.getWatts(offset) >= Capacity.MIN_WATTS)
+        .forEach(opposingOffsets::set);
+    return opposingOffsets;
   }
 
   /** Returns the greatest magnitude that the setpoints of any split need for {@code levelWatts}. */

@@ -28,7 +28,7 @@ final class HeldBatteries {
   /** This many homes may stay released at any level, so a small region holds no more for that. */
   private static final int MIN_RELEASED_LIMIT = 64;
 
-  /** A split is drafted again this often because its running batteries have other homes. */
+  /** After this many drafts whose running batteries had other homes, none is released again. */
   private static final int MAX_EXCHANGE_COUNT = 2;
 
   /** The first drafts of a split hold no more batteries than the extrapolation gives. */
@@ -37,6 +37,8 @@ final class HeldBatteries {
   /** The batteries to hold, and the setpoints that were drafted under {@code correction}. */
   record Selection(BitSet offsets, Correction correction, Splitter.Draft draft) {}
 
+  private final LimitedRegion region;
+  private final long startIndex;
   private final Correction correction;
 
   /** The batteries that a restriction holds, which count as running. */
@@ -54,6 +56,8 @@ final class HeldBatteries {
       Correction correction,
       BitSet previousOffsets,
       long startIndex) {
+    this.region = region;
+    this.startIndex = startIndex;
     this.correction = correction;
     this.reservedOffsets = reservedOffsets;
     membersByLinkClass = region.getMembersByLinkClass();
@@ -66,16 +70,27 @@ final class HeldBatteries {
 
   /** Drafts setpoints until they fit the own use of the batteries that are held. */
   Selection selectBatteries(
-      Profile level, Splitter.Cause cause, Function<Correction, Splitter.Draft> drafter) {
+      Profile level,
+      Splitter.Cause cause,
+      long timeMillis,
+      Function<Correction, Splitter.Draft> drafter) {
     long toleranceWatts = computeLeastMagnitude(level) / TrimController.LEVEL_DEADBAND_DIVISOR;
     BitSet offsets = selectOffsets(reservedOffsets, computeMinCount(level, cause), level);
     Correction applied = applyOffsets(offsets);
     int growthCount = 0;
     int exchangeCount = 0;
+    var keptOffsets = new BitSet();
     while (true) {
       Splitter.Draft draft = drafter.apply(applied);
       BitSet runningOffsets = findRunningOffsets(draft.setpointsByPoint());
       int heldCount = offsets.cardinality();
+      if (runningOffsets.cardinality() <= heldCount) {
+        keptOffsets.or(findOpposingOffsets(runningOffsets, draft, applied, timeMillis));
+      }
+      if (exchangeCount >= MAX_EXCHANGE_COUNT) {
+        keptOffsets.or(offsets);
+      }
+      runningOffsets.or(keptOffsets);
       boolean needsMore = runningOffsets.cardinality() > heldCount;
       if (needsMore) {
         // The least step doubles, or setpoints that equal the homes would need a draft each.
@@ -84,13 +99,37 @@ final class HeldBatteries {
       }
       offsets = selectOffsets(runningOffsets, heldCount, level);
       Correction exact = applyOffsets(offsets);
-      if (!needsMore
-          && (Math.abs(exact.releasedWatts() - applied.releasedWatts()) <= toleranceWatts
-              || exchangeCount++ == MAX_EXCHANGE_COUNT)) {
-        return new Selection(offsets, applied, draft);
+      if (!needsMore) {
+        if (Math.abs(exact.releasedWatts() - applied.releasedWatts()) <= toleranceWatts) {
+          return new Selection(offsets, applied, draft);
+        }
+        exchangeCount++;
       }
       applied = exact;
     }
+  }
+
+  /** Returns the idle batteries whose homes oppose a remainder that exceeds the capacity. */
+  private BitSet findOpposingOffsets(
+      BitSet runningOffsets, Splitter.Draft draft, Correction applied, long timeMillis) {
+    var idleOffsets = (BitSet) eligibleOffsets.clone();
+    idleOffsets.andNot(runningOffsets);
+    Profile remainder = draft.level().addTrim(applied.trimThousandths());
+    for (Direction direction : Direction.values()) {
+      long peakWatts = remainder.computePeakWatts(direction);
+      if (peakWatts > 0
+          && peakWatts
+              > region
+                  .computeResplitCapacity(
+                      direction,
+                      Math.max(1, remainder.computeFullPowerMillis(direction, timeMillis)),
+                      startIndex,
+                      /* countsPresentLevel= */ false)
+                  .totalWatts()) {
+        return correction.selectOpposingOffsets(idleOffsets, direction);
+      }
+    }
+    return new BitSet();
   }
 
   private static long computeLeastMagnitude(Profile level) {

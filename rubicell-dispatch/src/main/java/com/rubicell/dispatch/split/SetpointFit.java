@@ -112,6 +112,10 @@ final class SetpointFit {
                 Splitter.MIN_HORIZON_MILLIS,
                 assignment.startIndex(),
                 /* countsPresentLevel= */ true);
+        if (level.addTrim(trimThousandths).computePeakWatts(direction) > capacity.totalWatts()
+            && !correction.selectOpposingOffsets(findUnheldOffsets(limited), direction).isEmpty()) {
+          return Misfit.MATERIAL;
+        }
         capacities.put(direction, capacity);
         minWatts = Math.min(minWatts, direction.getSign() * capacity.totalWatts());
         maxWatts = Math.max(maxWatts, direction.getSign() * capacity.totalWatts());
@@ -184,9 +188,13 @@ final class SetpointFit {
             < Capacity.MIN_WATTS) {
       return false;
     }
+    return !findUnheldOffsets(limited).isEmpty();
+  }
+
+  private BitSet findUnheldOffsets(LimitedRegion limited) {
     BitSet offsets = limited.findHoldableOffsets(assignment.startIndex());
     offsets.andNot(heldOffsets);
-    return !offsets.isEmpty();
+    return offsets;
   }
 
   private void updateCandidates(LimitedRegion limited) {

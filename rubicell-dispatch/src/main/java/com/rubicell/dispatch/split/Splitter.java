@@ -444,7 +444,7 @@ public final class Splitter {
             ? new HeldBatteries.Selection(reservedOffsets, correction, drafter.apply(correction))
             : new HeldBatteries(
                     allowance.region(), reservedOffsets, correction, heldOffsets, startIndex)
-                .selectBatteries(level, cause, drafter);
+                .selectBatteries(level, cause, timeMillis, drafter);
     Draft draft = selection.draft();
     history.profile = draft.profile();
     history.setpointsByPoint = draft.setpointsByPoint();

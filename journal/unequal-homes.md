@@ -20,6 +20,19 @@ baseline and the sum of all own use is shared pro rata to capacity, and only whe
 Against each battery stepped through time, in 1,600 offers of `ReferenceFleetTest`, an offer was within 0.01% on 15 batteries, and from 98.7% to 102.1% on 150. The error of a bin vanishes as the
 booking nears, so the [periodic check](booking-monitor.md) reports what it hid.
 
+## Cost
+
+One region of 6,000 batteries of 12 models, in CPU time of one run on a busy machine. Both columns have the same measured baseline.
+
+| | Equal homes | Own use of each |
+|---|---|---|
+| A snapshot, on the node thread | 0.02 ms | 0.26 ms |
+| The check of 48 blocks, with the snapshot | 0.1 to 0.3 ms | 0.4 to 0.6 ms |
+| Declarations beside 48 blocks at 15% of their offers | 111 ms | 211 ms |
+| Declarations beside 48 blocks, sold out | 545 ms | 2,148 ms |
+
+An instruction for now in a region without bookings needs no snapshot.
+
 ## Wrong guess
 
 That an offline home could be left out because it may be switched off. The split and the statement count it, so the reference found imports of 93% to 96%. It now counts, but only against a level.

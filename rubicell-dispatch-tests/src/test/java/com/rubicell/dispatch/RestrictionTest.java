@@ -1,5 +1,6 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -374,6 +375,32 @@ final class RestrictionTest {
     fixture.appendEntry(new RestrictionEnd(CALLER, List.of("storm")));
     fixture.runForMillis(2_000);
     assertFalse(isHeld(low) || isHeld(high));
+  }
+
+  @Test
+  void countsNoReserveHoldAmongTheSetpointsOfAnInstructionThatHasEnded() {
+    connectInverter("in-0", 8_500);
+    requireAdded(
+        new Restriction(
+            "storm",
+            "",
+            List.of("in-0"),
+            Optional.empty(),
+            getTimeMillis() + HOUR_MILLIS,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(8_000)));
+    var bookings = new BookingFixture(fixture, getTimeMillis());
+    bookings.bookNorth("short", 5, 15, 10_000);
+    bookings.runUntil(10);
+    fixture.disconnectBattery("out-3");
+    bookings.runUntil(60);
+    DeliveryCounts counts = bookings.fetchStatus("short").delivery();
+
+    bookings.runUntil(700);
+
+    assertEquals(0, counts.pending());
+    assertEquals(counts, bookings.fetchStatus("short").delivery());
   }
 
   @Test

@@ -135,6 +135,29 @@ class TelemetrySampleTest {
     assertEquals(0, awaitSample().regions().getFirst().reportingCount());
   }
 
+  /** The second gateway has one battery, and is still paused when the first has reported again. */
+  @Test
+  void hasNoTotalThatMixesNewReadingsWithThoseFromBeforeAPause() {
+    cluster.startSecondGateway().run();
+    cluster.connectInverter("north-0", inverters.getFirst());
+    cluster.runForMillis(10_000);
+    assertEquals(10, awaitSample().regions().getFirst().reportingCount());
+    cluster.runForMillis(400);
+    cluster.gateway.environment().pause();
+    cluster.getReplicas().forEach(replica -> replica.environment().pause());
+    cluster.runForMillis(9_000);
+    cluster.getReplicas().forEach(replica -> replica.environment().resume());
+    cluster.runForMillis(1_000);
+
+    List<Integer> counts = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      counts.add(awaitSample().regions().getFirst().reportingCount());
+    }
+
+    assertEquals(List.of(), counts.stream().filter(count -> count == 10).toList(), "" + counts);
+    assertEquals(9, counts.getLast());
+  }
+
   private TelemetrySample awaitSample() {
     TelemetrySample sample =
         cluster.runQuery(new DispatchRequest.AwaitTelemetry(lastSecond), TelemetrySample.class);

@@ -349,6 +349,11 @@ public final class DispatchState implements DeliveryHost, SealContext {
   }
 
   @Override
+  public boolean hasLevelInForce(int regionIndex, long timeMillis) {
+    return schedule.findLevelInForce(regionIndex, timeMillis).isPresent();
+  }
+
+  @Override
   public void addClosedDelivery(long instructionIndex, DeliveryCounts counts) {
     events.updateCounters(instructionIndex, counts, 0);
   }

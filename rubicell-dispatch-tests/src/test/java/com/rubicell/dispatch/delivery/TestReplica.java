@@ -299,6 +299,11 @@ public final class TestReplica implements StateMachine, DeliveryHost {
   public void handleDeliveryRecord(OpenDelivery delivery, SparseDeliveryEntry.Region record) {}
 
   @Override
+  public boolean hasLevelInForce(int regionIndex, long timeMillis) {
+    return true;
+  }
+
+  @Override
   public void addClosedDelivery(long instructionIndex, DeliveryCounts counts) {
     closedCounts.merge(instructionIndex, counts, DeliveryCounts::add);
   }

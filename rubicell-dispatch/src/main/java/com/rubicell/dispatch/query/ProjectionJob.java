@@ -83,9 +83,12 @@ public final class ProjectionJob<T> {
     BookingPlanner planner = plannerSource.get();
     List<Supplier<T>> tasks = new ArrayList<>();
     long sliceStepCount = 0;
-    while (capturedCount < itemCount && sliceStepCount < MAX_SLICE_STEP_COUNT) {
+    // Further items of a large region share its first projection, which the next slice would repeat.
+    long firstStepCount = 0;
+    while (capturedCount < itemCount && sliceStepCount - firstStepCount < MAX_SLICE_STEP_COUNT) {
       tasks.add(source.captureItem(planner, capturedCount++));
       sliceStepCount = planner.countSteps() + MIN_ITEM_STEP_COUNT * tasks.size();
+      firstStepCount = tasks.size() == 1 ? sliceStepCount : firstStepCount;
     }
     captureStepCount += sliceStepCount;
     int sliceIndex = resultsBySlice.size();

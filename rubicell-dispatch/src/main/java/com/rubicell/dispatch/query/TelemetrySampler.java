@@ -33,7 +33,7 @@ final class TelemetrySampler {
   /** Api nodes keep as many, and one that was paused or cut off fetches those that it missed. */
   private static final int RETAINED_SAMPLE_COUNT = 600;
 
-  /** Gateways drop older readings, so only sums from before a pause have such a mean age. */
+  /** Gateways drop older readings, so only a summary from before a pause has such a mean age. */
   private static final long MAX_MEAN_AGE_MILLIS = 6_000;
 
   private final LeaderLog log;
@@ -101,7 +101,7 @@ final class TelemetrySampler {
         telemetry.sumReleasedWatts(),
         telemetry.output().sumUnmovedWatts(),
         readings.estimateStoredWattHours(telemetry.reportingBatteryCount()),
-        ageMillis > MAX_MEAN_AGE_MILLIS ? 0 : telemetry.reportingBatteryCount(),
+        readings.oldestMillis() < timeMillis - MAX_MEAN_AGE_MILLIS ? 0 : telemetry.reportingBatteryCount(),
         region.getOffsetCount() - region.getVacatedOffsets().cardinality(),
         Math.clamp(ageMillis, 0, Integer.MAX_VALUE));
   }

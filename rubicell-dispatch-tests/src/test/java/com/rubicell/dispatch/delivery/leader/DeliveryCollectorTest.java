@@ -29,7 +29,8 @@ class DeliveryCollectorTest {
               empty,
               empty,
               empty,
-              empty));
+              empty,
+              /* isReserveHold= */ false));
     }
     // These indexes precede the feed, so the gateway may have sent every setpoint: 50 MB of
     // bitmaps.

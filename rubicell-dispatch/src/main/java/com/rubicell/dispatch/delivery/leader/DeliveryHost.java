@@ -43,6 +43,8 @@ public interface DeliveryHost {
   /** Returns the offsets whose batteries have moved or retired, without copying. */
   BitSet getVacatedOffsets(int regionIndex);
 
+  boolean hasLevelInForce(int regionIndex, long timeMillis);
+
   /** Receives each provisional or final record of {@code delivery}. */
   void handleDeliveryRecord(OpenDelivery delivery, SparseDeliveryEntry.Region record);
 

@@ -57,7 +57,9 @@ final class DeliveryLedger {
             EMPTY_BITMAP,
             EMPTY_BITMAP,
             EMPTY_BITMAP,
-            EMPTY_BITMAP);
+            EMPTY_BITMAP,
+            /* isReserveHold= */ setpoints.heldOffsets().length > 0
+                && !host.hasLevelInForce(key.regionIndex(), timeMillis));
     putDelivery(opened);
     listener.accept(opened);
   }
@@ -79,7 +81,9 @@ final class DeliveryLedger {
         open.instructionIndex(),
         (_, keys) -> keys.remove(open.key()) && keys.isEmpty() ? null : keys);
     DeliveryCounts counts = countFinalOutcomes(updated, delivery.superseded());
-    host.addClosedDelivery(open.instructionIndex(), counts);
+    if (!open.isReserveHold()) {
+      host.addClosedDelivery(open.instructionIndex(), counts);
+    }
     putClosedDelivery(new ClosedDelivery(open.key(), counts));
   }
 
@@ -102,6 +106,7 @@ final class DeliveryLedger {
   DeliveryCounts countOpenSetpoints(long instructionIndex) {
     return keysByInstruction.getOrDefault(instructionIndex, Set.of()).stream()
         .map(deliveries::get)
+        .filter(open -> !open.isReserveHold())
         .map(this::countProvisionalOutcomes)
         .reduce(DeliveryCounts.ZERO, DeliveryCounts::add);
   }

@@ -11,6 +11,8 @@ import com.rubicell.protocol.Since;
  * @param isSuperseded whether newer setpoints replaced these before their end
  * @param applied the last journaled bitmap of applied setpoints, and likewise the others
  * @param departed the bitmap of the offsets that batteries have left since the entry
+ * @param isReserveHold whether it holds batteries between spans. It then has the index of the last
+ *     instruction, since batteries follow no older one, but is not among that one's setpoints
  */
 public record OpenDelivery(
     DeliveryKey key,
@@ -22,7 +24,8 @@ public record OpenDelivery(
     byte[] unconfirmed,
     @Since(2) byte[] idle,
     @Since(2) byte[] continued,
-    @Since(6) byte[] departed) {
+    @Since(6) byte[] departed,
+    @Since(7) boolean isReserveHold) {
   OpenDelivery supersedeAt(long timeMillis) {
     return new OpenDelivery(
         key,
@@ -34,7 +37,8 @@ public record OpenDelivery(
         unconfirmed,
         idle,
         continued,
-        departed);
+        departed,
+        isReserveHold);
   }
 
   OpenDelivery withOutcomes(SparseDeliveryEntry.Region record) {
@@ -48,7 +52,8 @@ public record OpenDelivery(
         record.delivery().unconfirmed(),
         record.idle(),
         record.continued(),
-        departed);
+        departed,
+        isReserveHold);
   }
 
   OpenDelivery withDeparted(byte[] bitmap) {
@@ -62,6 +67,7 @@ public record OpenDelivery(
         unconfirmed,
         idle,
         continued,
-        bitmap);
+        bitmap,
+        isReserveHold);
   }
 }

@@ -7,16 +7,22 @@ import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
  * both.
  *
  * @param timeSum of the readings' times of arrival. It may overflow, unlike the sum of their ages
+ * @param oldestMillis the earliest mean time of arrival at one of the gateways that have readings
  */
-public record ReadingSums(int batteryCount, long storedWattHours, long timeSum) {
-  static final ReadingSums ZERO = new ReadingSums(0, 0, 0);
+public record ReadingSums(int batteryCount, long storedWattHours, long timeSum, long oldestMillis) {
+  static final ReadingSums ZERO = new ReadingSums(0, 0, 0, Long.MAX_VALUE);
 
   ReadingSums add(RegionSummary summary, int sign) {
     int count = sign * summary.reportingBatteryCount();
     return new ReadingSums(
         batteryCount + count,
         storedWattHours + sign * summary.storedWattHours(),
-        timeSum + count * summary.readingTimeMillis());
+        timeSum + count * summary.readingTimeMillis(),
+        oldestMillis);
+  }
+
+  ReadingSums withOldestMillis(long millis) {
+    return new ReadingSums(batteryCount, storedWattHours, timeSum, millis);
   }
 
   /** Returns 0 without readings. */

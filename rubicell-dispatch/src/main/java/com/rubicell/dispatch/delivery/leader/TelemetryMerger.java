@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.delivery.leader;
 
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
@@ -44,6 +46,7 @@ final class TelemetryMerger {
 
   private static final class RegionSums {
     private final Map<GatewayKey, RecentBatteries> recentByGateway = new LinkedHashMap<>();
+    private final Object2LongMap<GatewayKey> readingMillisByGateway = new Object2LongOpenHashMap<>();
     private RegionOutput output = RegionOutput.ZERO;
     private long meteredWatts;
     private ReadingSums readings = ReadingSums.ZERO;
@@ -64,6 +67,11 @@ final class TelemetryMerger {
       output = output.add(summary.output(), sign);
       meteredWatts += sign * summary.meteredWatts();
       readings = readings.add(summary, sign);
+      if (sign < 0) {
+        readingMillisByGateway.removeLong(key);
+      } else if (summary.reportingBatteryCount() > 0) {
+        readingMillisByGateway.put(key, summary.readingTimeMillis());
+      }
       if (summary.recentBatteries().offsets().length > 0) {
         recentByGateway.compute(key, (_, _) -> sign > 0 ? summary.recentBatteries() : null);
       }
@@ -229,7 +237,8 @@ final class TelemetryMerger {
         new RegionTelemetry(regionIndex, meteredWatts, batteryCount, output, ownUse),
         new ChargeOverrun(sums.belowWattHours, sums.aboveWattHours),
         sums.missedIndex,
-        sums.readings);
+        sums.readings.withOldestMillis(
+            sums.readingMillisByGateway.values().longStream().min().orElse(Long.MAX_VALUE)));
   }
 
   private RegionSums changeRegion(int regionIndex) {

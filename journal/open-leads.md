@@ -7,11 +7,9 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - A leader that keeps its term through a pause of all replicas, or has under 256 MiB free, may not report a late start. Six such pauses each changed the term.
 - An instruction of 2 s for 2 batteries once had 20 setpoints in its `delivery`, probably the stops of batteries that moved in later.
 - When a site's partition heals, a settler that reconnects after its local replica may cause one needless handover.
-- A battery whose only setpoint is at a later point of a profile, and that goes offline, may cause no re-split until the next rotation.
-- Booked ceases with increasing `start_at` have no limit on their spans, so they may use up `MAX_SPAN_COUNT`.
 - Once a flood has evicted 1,024 refusals, `CommandResultCache.isPossiblyEvicted` drops any identity's older call with `after`.
 - A plain flood just after an election once failed another operator's requests too.
-- A ramp's re-split in one region of over a million batteries may [exceed an entry](size-limits.md). A full disk refuses exclusions.
+- A full disk refuses exclusions.
 - A resent status has an old uptime, which `BatteryLink.recordUptime` takes for a reboot.
 - A hub that reconnected 4 s into a dead time of 30 s had its running batteries marked `not_delivering`.
 - A device that never subscribes, and whose readings are 3 s old, postpones its subscription timeout without a limit.
@@ -24,12 +22,8 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - After five of ten reserve-held homes of 100 kW moved away, their former region metered -50 kW under a level of 0 W for a period, in three runs.
 - A meter that is polled every 5 s gave 0.8 kW for 4 kW.
 - An inverter that needs over 45 s for a step, behind a meter of 1 Wh, once fell 13% short after a step down.
-- A booking 1 W below `required_w` was accepted, once in 1,666.
-- A new booking changes zone shares only after up to 60 s.
 - Inverters that lose 7% only in export delivered about 97% under reversing instructions 1.2 s apart.
-- The projection counts an import for batteries whose export limit is 0, and frees 10% of an import as capacity after any export.
-- For a profile in both directions, a refusal's `available_w` is the export's even if the import is stricter.
-- A booking that needs all energy has no spare capacity for batteries whose gateway cannot send.
+- The projection frees 10% of an import as capacity after any export. If a battery has half of that loss only when it exports, a later import may be offered up to 5% of the earlier one too much, and would then be reported at risk.
 
 ## Readings
 

@@ -38,7 +38,7 @@ The leader also checks an instruction with `Instruction.findViolation`, the repl
 
 ## Still unbounded
 
-Acceptance bounds a re-split by the instruction's number of columns, but a ramp's re-split can have up to eight. By arithmetic, that can exceed an entry in one region
-of over 1,000,000 batteries whose setpoints need 32 bits, or of about 2,500,000 with household ratings that all differ. It was not reproduced.
+A ramp's re-split can have eight columns, so acceptance also bounds those at the bits of the region's greatest rating. A rating that is raised during the ramp is not covered. That takes one region
+of over 1,000,000 batteries, and was not reproduced.
 
 Revocations are never dropped, at 36 bytes each in the snapshot. They fit in the unshared 347 MB up to several million.

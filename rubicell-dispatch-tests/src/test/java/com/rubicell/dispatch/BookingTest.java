@@ -190,6 +190,24 @@ class BookingTest {
   }
 
   @Test
+  void fullScheduleRefusesOnlyABookedCeaseThatHasNothingToStop() {
+    int lastSecond = 1000 + InstructionDecision.MAX_REGION_SPAN_COUNT;
+    for (int second = 1001; second < lastSecond; second++) {
+      cluster.requireAccepted(createBookedCease("cease-" + second, second));
+    }
+    fixture.bookNorth("block", lastSecond, lastSecond + 10, 1_000);
+
+    fixture.requireRefused(
+        RefusalReason.TOO_MANY_UNEXPIRED, createBookedCease("after", lastSecond + 10));
+    cluster.requireAccepted(createBookedCease("during", lastSecond + 5));
+  }
+
+  private InstructionRequest createBookedCease(String id, int startSecond) {
+    return fixture.createRequest(
+        id, startSecond, new ProfilePoints(new int[] {0, 1000}, new long[2]), "north");
+  }
+
+  @Test
   void fullScheduleRefusesOnlyAdditionalBookings() {
     int endSecond = 1000 + InstructionDecision.MAX_REGION_SPAN_COUNT;
     for (int second = 1000; second < endSecond; second++) {

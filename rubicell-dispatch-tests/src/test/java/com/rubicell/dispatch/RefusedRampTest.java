@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import static com.rubicell.dispatch.BookingFixture.HOUR;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -31,6 +32,19 @@ class RefusedRampTest {
     Outcome outcome = fixture.submitRequest(createRamp("available", availableWatts));
 
     assertInstanceOf(Accepted.class, outcome, "a ramp to " + availableWatts + " W got " + outcome);
+  }
+
+  /** The region can export 50 kW and import 40 kW. */
+  @Test
+  void statesTheDirectionOfWhichTheLeastPartIsAvailable() {
+    var points = new ProfilePoints(new int[] {0, 60_000}, new long[] {60_000, -80_000});
+    assertEquals(
+        -40_000,
+        fixture
+            .requireRefused(
+                RefusalReason.INSUFFICIENT_CAPACITY,
+                fixture.createRequest("both", 600, points, "north"))
+            .availableWatts());
   }
 
   private InstructionRequest createRamp(String id, long peakWatts) {

@@ -1,11 +1,11 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.dispatch.delivery.message.DeliveryCounts;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchMessages.DispatchCall;
 import com.rubicell.dispatch.request.DispatchReply;
@@ -452,6 +452,25 @@ final class RestrictionTest {
     fixture.appendEntry(new RestrictionEnd(CALLER, List.of("limit")));
     assertEquals(List.of(), listIds());
     assertEquals(1, requireAdded(other).addedCount());
+  }
+
+  @Test
+  void skipsTheListedFormOfARestrictionThatBeganAtOnce() {
+    requireAdded(createManyLimits(1).getFirst());
+    long startMillis =
+        fixture
+            .runQuery(
+                new ListRestrictions(ListRestrictions.Filter.NONE, "", false, "", 1),
+                RestrictionPage.class)
+            .restrictions()
+            .getFirst()
+            .startMillis();
+    long nowMillis = getTimeMillis();
+
+    Restriction listed =
+        createLimit("limit-0", startMillis - nowMillis, limitEndMillis - nowMillis, 8_000);
+
+    assertEquals(0, requireAdded(listed).addedCount());
   }
 
   @Test

@@ -35,15 +35,26 @@ class SizeLimitsTest {
                 .map(_ -> random.nextInt(10) < 3 ? 0 : random.nextInt(100_000))
                 .toArray());
     assertTrue(40L * 8 * column.length > JournalReplica.MAX_PAYLOAD_BYTES);
-    assertTrue(SizeLimits.findSetpointExcess(createSplits(40, 8, column)).isPresent());
-    assertEquals(Optional.empty(), SizeLimits.findSetpointExcess(createSplits(20, 8, column)));
+    assertTrue(
+        SizeLimits.findSetpointExcess(createSplits(40, 8, column), _ -> 100_000).isPresent());
+    assertEquals(
+        Optional.empty(), SizeLimits.findSetpointExcess(createSplits(20, 8, column), _ -> 100_000));
   }
 
   @Test
   void refusesAProfileWhoseResplitMightNotFitButNeverAConstantLevel() {
     byte[] column = IntColumn.encode(new int[ReadingBatch.MAX_BATTERY_COUNT]);
-    assertTrue(SizeLimits.findSetpointExcess(createSplits(1, 2, column)).isPresent());
-    assertEquals(Optional.empty(), SizeLimits.findSetpointExcess(createSplits(1, 1, column)));
+    assertTrue(SizeLimits.findSetpointExcess(createSplits(1, 2, column), _ -> 100_000).isPresent());
+    assertEquals(
+        Optional.empty(), SizeLimits.findSetpointExcess(createSplits(1, 1, column), _ -> 100_000));
+  }
+
+  /** Two columns of 32 bits would fit, but eight of 18 bits do not. */
+  @Test
+  void refusesARampWhoseResplitMightNotFitWithFurtherPoints() {
+    List<RegionSplit> ramp = createSplits(1, 2, IntColumn.encode(new int[2_000_000]));
+    assertTrue(SizeLimits.findSetpointExcess(ramp, _ -> 100_000).isPresent());
+    assertEquals(Optional.empty(), SizeLimits.findSetpointExcess(ramp, _ -> 11_500));
   }
 
   @Test

@@ -254,7 +254,7 @@ final class InstructionDecision {
     var profile = new Profile(startMillis, points.offsetsMillis(), points.watts());
     Optional<Refusal> refusal =
         request.isCease()
-            ? Optional.empty()
+            ? findCeaseRefusal(regionIndexes, profile.getSpan())
             : findSettlementRefusal(regionIndexes, profile.getSpan());
     if (refusal.isPresent()) {
       return refusal.get();
@@ -282,7 +282,8 @@ final class InstructionDecision {
       return createCapacityRefusal(infeasible, regionIndexes, profile.getSpan());
     }
     List<RegionSplit> splits = ((Splitter.Feasible) result).regions();
-    Optional<String> excess = SizeLimits.findSetpointExcess(splits);
+    Optional<String> excess =
+        SizeLimits.findSetpointExcess(splits, index -> fleet.getRegion(index).getMaxRatedWatts());
     if (excess.isPresent()) {
       return createRefusal(RefusalReason.TOO_MANY_SETPOINTS, excess.get());
     }
@@ -323,6 +324,22 @@ final class InstructionDecision {
         atRisk,
         submission.clientSequence(),
         /* isPlaceholder= */ false);
+  }
+
+  /** A booked cease that has nothing to stop would only add spans, so it is limited too. */
+  private Optional<Refusal> findCeaseRefusal(int[] regionIndexes, Span span) {
+    if (span.startMillis() <= timeMillis) {
+      return Optional.empty();
+    }
+    for (int regionIndex : regionIndexes) {
+      List<Level> levels = schedule.getLevels(regionIndex);
+      if (levels.subList(Schedule.findPosition(levels, span.startMillis()), levels.size()).stream()
+          .anyMatch(level -> !level.profile().isStop())) {
+        return Optional.empty();
+      }
+    }
+    return findExceededSpanLimit(regionIndexes, span)
+        .map(detail -> createRefusal(RefusalReason.TOO_MANY_UNEXPIRED, detail));
   }
 
   private Optional<Refusal> findSettlementRefusal(int[] regionIndexes, Span span) {

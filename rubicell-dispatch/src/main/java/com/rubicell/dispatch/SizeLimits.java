@@ -3,10 +3,12 @@ package com.rubicell.dispatch;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.model.column.IntColumn;
 import com.rubicell.model.dispatch.FleetImportPart;
+import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.protocol.RecordCodec;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Keeps each entry and the snapshot within what a replica can store. See journal/size-limits.md.
@@ -29,8 +31,13 @@ public final class SizeLimits {
 
   private SizeLimits() {}
 
-  /** Describes why the setpoints of an instruction, or of a re-split of it, might not fit. */
-  static Optional<String> findSetpointExcess(List<RegionSplit> splits) {
+  /**
+   * Describes why the setpoints of an instruction, or of a re-split of it, might not fit.
+   *
+   * @param maxWattsSource gives the greatest rating in a region
+   */
+  static Optional<String> findSetpointExcess(
+      List<RegionSplit> splits, IntUnaryOperator maxWattsSource) {
     long byteCount = 0;
     long maxResplitBytes = 0;
     for (RegionSplit split : splits) {
@@ -39,9 +46,17 @@ public final class SizeLimits {
       }
       // A re-split cannot be refused and may compress less. The limit on power bounds one column.
       if (split.columns().size() > 1) {
-        long setpointCount =
-            (long) split.columns().size() * IntColumn.countValues(split.columns().getFirst());
-        maxResplitBytes = Math.max(maxResplitBytes, setpointCount * Integer.BYTES);
+        long batteryCount = IntColumn.countValues(split.columns().getFirst());
+        // A ramp's re-split can have a column for each of the most points, with a bit for the sign.
+        long bitCount =
+            Integer.SIZE
+                + 1L
+                - Integer.numberOfLeadingZeros(maxWattsSource.applyAsInt(split.regionIndex()));
+        long bytesPerBattery =
+            Math.max(
+                (long) split.columns().size() * Integer.BYTES,
+                InstructionRequest.MAX_POINT_COUNT * bitCount / Byte.SIZE);
+        maxResplitBytes = Math.max(maxResplitBytes, batteryCount * bytesPerBattery);
       }
     }
     long requiredBytes = Math.max(byteCount, maxResplitBytes);

@@ -90,6 +90,7 @@ final class BatteryClasses {
 
   private final BitSet memberOffsets = new BitSet();
   private int totalMemberCount;
+  private int maxRatedWatts;
 
   private BitSet changedOffsets = new BitSet();
 
@@ -102,6 +103,10 @@ final class BatteryClasses {
   /** Returns the offsets that are available and in service, without copying. */
   BitSet getMemberOffsets() {
     return memberOffsets;
+  }
+
+  int getMaxRatedWatts() {
+    return maxRatedWatts;
   }
 
   int countMembers() {
@@ -134,6 +139,8 @@ final class BatteryClasses {
     if (ratingIndex == ratings.size()) {
       indexByRating.put(rating, ratingIndex);
       ratings.add(rating);
+      maxRatedWatts =
+          Math.max(maxRatedWatts, Math.max(rating.exportLimitWatts(), rating.importLimitWatts()));
     }
     ratingByOffset.set(offset, ratingIndex);
     setState(offset, state, limits);

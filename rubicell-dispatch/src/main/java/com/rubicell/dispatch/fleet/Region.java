@@ -84,6 +84,11 @@ public final class Region {
     return classes.getRatedWatts(offset, direction);
   }
 
+  /** Returns the greatest rating that this replica has seen in service in the region. */
+  public int getMaxRatedWatts() {
+    return classes.getMaxRatedWatts();
+  }
+
   public void removeOffsetsOutOfService(BitSet offsets) {
     offsets.andNot(vacatedOffsets);
     offsets.andNot(excludedOffsets);

@@ -83,7 +83,8 @@ public final class ProjectionJob<T> {
     BookingPlanner planner = plannerSource.get();
     List<Supplier<T>> tasks = new ArrayList<>();
     long sliceStepCount = 0;
-    // Further items of a large region share its first projection, which the next slice would repeat.
+    // Further items of a large region share its first projection, which the next slice would
+    // repeat.
     long firstStepCount = 0;
     while (capturedCount < itemCount && sliceStepCount - firstStepCount < MAX_SLICE_STEP_COUNT) {
       tasks.add(source.captureItem(planner, capturedCount++));

@@ -101,7 +101,9 @@ final class TelemetrySampler {
         telemetry.sumReleasedWatts(),
         telemetry.output().sumUnmovedWatts(),
         readings.estimateStoredWattHours(telemetry.reportingBatteryCount()),
-        readings.oldestMillis() < timeMillis - MAX_MEAN_AGE_MILLIS ? 0 : telemetry.reportingBatteryCount(),
+        readings.oldestMillis() < timeMillis - MAX_MEAN_AGE_MILLIS
+            ? 0
+            : telemetry.reportingBatteryCount(),
         region.getOffsetCount() - region.getVacatedOffsets().cardinality(),
         Math.clamp(ageMillis, 0, Integer.MAX_VALUE));
   }

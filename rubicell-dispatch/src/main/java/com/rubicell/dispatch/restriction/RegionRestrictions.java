@@ -231,6 +231,11 @@ public final class RegionRestrictions {
         .toList();
   }
 
+  /** Returns the number of distinct spans, with which each window is compared. */
+  public int getSpanCount() {
+    return startMillisBySpan.length;
+  }
+
   /** Returns the first start of a restriction after {@code timeMillis}, or an infinite time. */
   long findNextStartMillis(long timeMillis) {
     long nextMillis = Span.INFINITE_MILLIS;

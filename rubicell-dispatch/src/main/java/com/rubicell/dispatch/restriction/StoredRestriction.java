@@ -29,9 +29,22 @@ public record StoredRestriction(
     return guaranteeIndex != 0;
   }
 
-  /** Returns whether adding {@code other} is a repeat. One that was ended early is added anew. */
+  /**
+   * Returns whether adding {@code other} is a repeat. One that was ended early is added anew. A
+   * listing states the start of one that began at once, and may be added again.
+   */
   boolean isRepeatedBy(Restriction other) {
-    return restriction.equals(other) && endMillis == other.endMillis();
+    var listed =
+        new Restriction(
+            restriction.restrictionId(),
+            restriction.zoneId(),
+            restriction.batteryIds(),
+            Optional.of(startMillis),
+            restriction.endMillis(),
+            restriction.maxExportWatts(),
+            restriction.maxImportWatts(),
+            restriction.reserveWattHours());
+    return (restriction.equals(other) || listed.equals(other)) && endMillis == other.endMillis();
   }
 
   /** Returns its description for the feed. */

@@ -103,6 +103,12 @@ public final class BookingPlanner {
 
   /** Returns the limits of the batteries of {@code sourceIndex} during a region's spans. */
   private LimitTiers getTiers(int sourceIndex, int regionIndex, Span newSpan) {
+    if (!restrictions.isEmpty()) {
+      // Each level is compared with every span of a restriction, in about 2 ns.
+      extraStepCount +=
+          (1L + getLevels(regionIndex).size())
+              * (4 + restrictions.getRegion(sourceIndex).getSpanCount() / 30);
+    }
     return restrictions.getTiers(
         sourceIndex,
         Stream.concat(
@@ -138,8 +144,6 @@ public final class BookingPlanner {
   }
 
   public RegionOffer captureOffer(int regionIndex, Span span) {
-    // The tiers of limits depend on every span.
-    extraStepCount += restrictions.isEmpty() ? 0 : 4L * getLevels(regionIndex).size();
     return new RegionOffer(getProjection(regionIndex, span), span);
   }
 

@@ -150,11 +150,24 @@ final class SetpointFit {
                   - direction.getMagnitude(feasible.computeWatts(timeMillis)));
       if (Math.max(errorWatts, presentErrorWatts) * MATERIAL_ERROR_DIVISOR > peakWatts) {
         misfit = Misfit.MATERIAL;
-      } else if (errorWatts > 0 && misfit == Misfit.NONE) {
+      } else if (misfit == Misfit.NONE
+          && (errorWatts > 0 || hasExcess(assigned, droppedPointCount, entry.getValue()))) {
         misfit = Misfit.MINOR;
       }
     }
     return misfit;
+  }
+
+  /** Small setpoints are gathered at each point, so any point may be a battery's only one. */
+  private boolean hasExcess(Profile assigned, int droppedPointCount, Capacity capacity) {
+    byte[] columnIndexes = assignment.split().columnIndexes();
+    for (int point = 0; point < assigned.watts().length; point++) {
+      if (capacity.direction().getMagnitude(assigned.watts()[point]) > 0
+          && sumExcessWatts(columnIndexes[droppedPointCount + point], capacity) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** At the capacity, a change of the released output changes only the journaled shortfall. */

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch.delivery.leader;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import com.rubicell.dispatch.delivery.message.ChargeOverrun;
 import com.rubicell.dispatch.delivery.message.GatewayReport.RegionSummary;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
@@ -9,6 +7,8 @@ import com.rubicell.dispatch.delivery.message.OwnUseState;
 import com.rubicell.dispatch.delivery.message.RecentBatteries;
 import com.rubicell.dispatch.delivery.message.RegionOutput;
 import com.rubicell.dispatch.fleet.OwnUseTable;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,7 +46,8 @@ final class TelemetryMerger {
 
   private static final class RegionSums {
     private final Map<GatewayKey, RecentBatteries> recentByGateway = new LinkedHashMap<>();
-    private final Object2LongMap<GatewayKey> readingMillisByGateway = new Object2LongOpenHashMap<>();
+    private final Object2LongMap<GatewayKey> readingMillisByGateway =
+        new Object2LongOpenHashMap<>();
     private RegionOutput output = RegionOutput.ZERO;
     private long meteredWatts;
     private ReadingSums readings = ReadingSums.ZERO;

@@ -45,11 +45,9 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Clients and certificates
 
-- A CSV row above the header is still dropped silently if its only number has a unit, such as `400000W`.
 - OpenADR: a 5xx for one program fails the whole poll of a target.
 - `authority move-clients --not-leaked` releases the directory's lock between its two changes.
 - A market import takes two heartbeats a period, so 200,000 periods could take 5 of the command's 6 hours. Over HTTP/1.1, a silently dropped import is awaited that long.
 - A revoked caller's resent change gets 503 with the reason `overloaded`, which is not its cause.
-- `ruleset withdraw` suggests withdrawing the automatic `pay-as-instructed/3`, which is refused.
 - A renewal, and a gateway's RSA certificate, always last 397 days.
 - EST answers 500 on an api node with a full disk.

@@ -11,8 +11,9 @@ Settlers index revisions from the manifests that they can read, and skipped that
 ## Fix
 
 They list the seal's directory in the archive, and fetch its corrections' manifests. A listing fails if it covers another revision of that seal, or a period that is absent between two others.
-The manifest is not computed and signed again, so those listings fail until it is put back. If the seal's directory is lost as well, its corrections are not known.
+The manifest is not computed and signed again, so those listings fail until it is put back. If the seal's directory is lost as well, or cannot be listed yet, its corrections are not known.
+Listings omitted them at first. Now that of any earlier period fails.
 
 ## Test
 
-`ArchiverTest.doesNotListAPeriodWithoutTheRevisionOfALostManifest`.
+`ArchiverTest.doesNotListAPeriodWithoutTheRevisionOfALostManifest` and `doesNotListAnEarlierPeriodWhileTheRevisionsOfALostManifestAreUnknown`.

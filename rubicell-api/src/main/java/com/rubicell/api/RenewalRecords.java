@@ -2,6 +2,7 @@ package com.rubicell.api;
 
 import com.rubicell.security.AuthorityNames;
 import com.rubicell.security.CertificateSummary;
+import com.rubicell.security.PredecessorExtension;
 import com.rubicell.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,13 +25,16 @@ record RenewalRecords(Path directory) {
     Path file = directory.resolve(Math.floorMod(identity.hashCode(), FILE_COUNT) + ".csv");
     var rows = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
     rows.removeIf(row -> row.startsWith(identity + ","));
-    rows.add(String.join(",", certificate.formatFields()));
+    rows.add(
+        String.join(",", certificate.formatFields())
+            + ","
+            + PredecessorExtension.formatSuffixes(certificate.predecessorSuffixes()));
     PrivateFiles.write(file, String.join("\n", rows) + "\n");
     Files.deleteIfExists(directory.resolve(identity + ".csv"));
   }
 
   byte[] readCsv() throws IOException {
-    var text = new StringBuilder(CertificateSummary.CSV_HEADER + "\n");
+    var text = new StringBuilder(RenewalServer.RECORDS_HEADER + "\n");
     try (var files = Files.newDirectoryStream(directory, "*.csv")) {
       for (Path file : files) {
         try {

@@ -44,6 +44,12 @@ import org.slf4j.LoggerFactory;
 public final class RenewalServer {
   public static final String RECORDS_PATH = "/renewals";
 
+  /** Tells a renewal from the successors of a revoked sibling. Earlier releases' rows lack it. */
+  public static final String PREDECESSORS_COLUMN = "predecessors";
+
+  public static final String RECORDS_HEADER =
+      CertificateSummary.CSV_HEADER + "," + PREDECESSORS_COLUMN;
+
   /** Holds the outgoing authorities whose keys have not leaked, by the administrator's word. */
   public static final String RENEWABLE_FILE = "renewable.pem";
 

@@ -418,7 +418,7 @@ paths:
               type: object
               description: Has serial_number, identity, or signing_key and first_seal.
               properties:
-                signing_key: {type: string, description: "A settler's Ed25519 key in lower-case hexadecimal, which `statement rotate-key` retires."}
+                signing_key: {type: string, description: "A settler's or an api node's Ed25519 key in lower-case hexadecimal, which `statement rotate-key` retires."}
                 first_seal: {type: integer, format: int64, description: The first seal that signing_key must not sign.}
                 serial_number: {type: string, description: 32 hexadecimal digits. Colons and leading zeros are ignored.}
                 identity: {type: string, description: "ROLE:NAME"}

@@ -62,14 +62,14 @@ class RenewalServerTest {
               BigInteger.valueOf(++serialNumber),
               0,
               0,
-              List.of(),
+              List.of(1, -2),
               "next"));
     }
 
     assertEquals(
         List.of(
-            "battery:Aa,3" + times + ",next",
-            "battery:BB,2" + times + ",next",
+            "battery:Aa,3" + times + ",next,00000001 fffffffe",
+            "battery:BB,2" + times + ",next,00000001 fffffffe",
             "battery:old,9" + times + ",devices"),
         new String(records.readCsv(), StandardCharsets.UTF_8).lines().skip(1).sorted().toList());
   }

@@ -11,6 +11,7 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.verifier.trust.TrustInputs;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -74,17 +75,32 @@ public final class RestoreCommand implements Callable<Integer> {
   private int runRestore() throws IOException {
     ClusterDirectory cluster = clusterOption.open();
     ClusterRestorer restorer = createRestorer(cluster);
-    RestoreReport report = isDryRun ? restorer.checkRestore() : restorer.restoreCluster();
-    PrintWriter output = spec.commandLine().getOut();
-    if (printsJson) {
-      output.println(new String(StatementJson.encodeValue(report), StandardCharsets.UTF_8));
-    } else {
-      printReport(report, output);
+    if (isDryRun) {
+      writeReport(restorer.checkRestore());
+      return 0;
     }
-    if (restorer.hasEmptyArchive() && !isDryRun) {
+    RestoreReport report = restorer.restoreCluster(this::writeReport);
+    if (!printsJson) {
+      spec.commandLine().getOut().println("Restored as epoch " + report.epoch() + ".");
+    }
+    if (restorer.hasEmptyArchive()) {
       ArchiveSetup.findRequiredStep(cluster).ifPresent(spec.commandLine().getErr()::println);
     }
     return 0;
+  }
+
+  private void writeReport(RestoreReport report) {
+    PrintWriter output = spec.commandLine().getOut();
+    try {
+      if (printsJson) {
+        output.println(new String(StatementJson.encodeValue(report), StandardCharsets.UTF_8));
+      } else {
+        printReport(report, output);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    output.flush();
   }
 
   private ClusterRestorer createRestorer(ClusterDirectory cluster) throws IOException {
@@ -108,7 +124,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private void printReport(RestoreReport report, PrintWriter output) {
     output.printf(
         "%s %s as epoch %s.%nEvery instruction and booking ends at %s.%n",
-        isDryRun ? "Would restore" : "Restored",
+        isDryRun ? "Would restore" : "Restoring",
         report.lastSeal() == 0
             ? "a cluster without statements"
             : "seals 1 to "
@@ -203,6 +219,15 @@ public final class RestoreCommand implements Callable<Integer> {
             name ->
                 lost.add(
                     "the retirement of the authority " + name + ", which the nodes trust again"));
+    report
+        .retiredReceiptKeys()
+        .forEach(
+            node -> lost.add("the new receipt key of " + node + ", which has its old one again"));
+    report
+        .damagedManifests()
+        .forEach(
+            seal ->
+                lost.add("the manifest of seal " + seal + ", whose statements cannot be listed"));
     report.lostInstructionIds().forEach(id -> lost.add("acknowledged instruction " + id));
     printSection("Recovered", recovered, output);
     printSection("Kept, but not known to have been acknowledged", uncertain, output);

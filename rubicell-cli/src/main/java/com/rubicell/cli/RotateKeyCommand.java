@@ -9,12 +9,14 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
 import com.rubicell.dispatch.seal.SealCoordinator;
 import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.node.cluster.CertificateInventory;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterLock;
 import com.rubicell.node.cluster.NodeSigningKeys;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
+import com.rubicell.protocol.RevocationList;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.PrivateFiles;
 import com.rubicell.settler.signing.KeyDirectory;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,6 +93,8 @@ final class RotateKeyCommand implements Callable<Integer> {
   private void rotateReceiptKey(ClusterDirectory cluster, NodeId node) throws IOException {
     var keys = new NodeSigningKeys(cluster);
     if (activatesKey) {
+      keys.requireNextReceiptKey(node);
+      retireReceiptKey(cluster, node);
       keys.activateReceiptKey(node);
     } else {
       keys.addReceiptKey(node);
@@ -104,14 +109,42 @@ final class RotateKeyCommand implements Callable<Integer> {
                     + ", and then repeat this with --activate.");
   }
 
+  /** Journals the end of the present key, so that a restore detects an older cluster directory. */
+  private void retireReceiptKey(ClusterDirectory cluster, NodeId node) throws IOException {
+    Optional<String> key = NodeSigningKeys.findReceiptKey(cluster, node);
+    if (key.isPresent()) {
+      try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+        retireKey(apiClient, key.get(), /* firstSeal= */ 1);
+      }
+    }
+  }
+
+  private static void retireKey(ApiClient apiClient, String publicKey, long firstSeal)
+      throws IOException {
+    apiClient.postJson(
+        "/v1/revocations",
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("signing_key", publicKey)
+            .put("first_seal", firstSeal));
+  }
+
   private void rotateSettlerKey(ClusterDirectory cluster, NodeId settler) throws IOException {
-    long firstSeal = chooseFirstSeal(cluster.configuration().getSettings());
-    TrustFile previous;
+    long firstSeal;
     TrustFile trustFile;
     try {
-      previous = TrustInputs.readTrustFile(cluster.getTrustFile());
+      TrustFile previous = TrustInputs.readTrustFile(cluster.getTrustFile());
+      List<TrustedKey> oldKeys =
+          previous.keys().stream().filter(key -> key.signer().equals(settler)).toList();
+      Optional<Long> journaledSeal = findJournaledFirstSeal(oldKeys);
+      firstSeal =
+          journaledSeal.isPresent()
+              ? journaledSeal.get()
+              : chooseFirstSeal(cluster.configuration().getSettings());
       trustFile =
           new KeyDirectory(settler, cluster.getNodeDirectory(settler)).addKey(previous, firstSeal);
+      // A trust file must not end a key with which its settler may still sign.
+      retireKeys(oldKeys, firstSeal);
     } catch (AttestationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -120,7 +153,6 @@ final class RotateKeyCommand implements Callable<Integer> {
       PrivateFiles.write(
           cluster.getNodeDirectory(node).resolve(TrustFile.FILE_NAME), trustFile.format());
     }
-    retireKeys(previous, settler, firstSeal);
     spec.commandLine()
         .getOut()
         .printf(
@@ -148,27 +180,38 @@ final class RotateKeyCommand implements Callable<Integer> {
   }
 
   /**
-   * Journals the end of each of the settler's earlier keys, which also completes a rotation that
-   * failed at this step. The leader ignores a repetition.
+   * Returns the seal at which the journal ends the settler's newest key, as it does after a
+   * rotation that failed before it wrote the trust file. That key has signed nothing since.
    */
-  private void retireKeys(TrustFile previous, NodeId settler, long firstSeal) throws IOException {
+  private Optional<Long> findJournaledFirstSeal(List<TrustedKey> keys) throws IOException {
     try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-      for (TrustedKey key : previous.keys()) {
-        if (key.signer().equals(settler)) {
-          apiClient.postJson(
-              "/v1/revocations",
-              JsonNodeFactory.instance
-                  .objectNode()
-                  .put("signing_key", HexFormat.of().formatHex(key.key().toBytes()))
-                  .put("first_seal", Math.min(key.lastSeal(), firstSeal - 1) + 1));
-        }
+      RevocationList revocations = CertificateInventory.fetchRevocations(apiClient);
+      return keys.stream()
+          .filter(key -> key.lastSeal() == TrustedKey.UNBOUNDED)
+          .map(key -> revocations.getRetirementSeal(formatPublicKey(key)))
+          .filter(seal -> seal != Long.MAX_VALUE)
+          .findFirst();
+    }
+  }
+
+  /** Journals the end of each key, the newest first. The leader ignores a repetition. */
+  private void retireKeys(List<TrustedKey> keys, long firstSeal) throws IOException {
+    try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
+      for (TrustedKey key : keys.reversed()) {
+        retireKey(apiClient, formatPublicKey(key), Math.min(key.lastSeal(), firstSeal - 1) + 1);
       }
     } catch (IOException e) {
       throw new IOException(
-          "the new key is written, but the retirement of the old one is not journaled; repeat the command: "
+          "the trust file is unchanged, but the old key may end before seal "
+              + firstSeal
+              + "; repeat the command: "
               + e.getMessage(),
           e);
     }
+  }
+
+  private static String formatPublicKey(TrustedKey key) {
+    return HexFormat.of().formatHex(key.key().toBytes());
   }
 
   private long chooseFirstSeal(ClusterSettings settings) throws IOException {

@@ -101,10 +101,16 @@ public final class RulesetCommand {
     for (JsonNode entry : result.path("pending")) {
       if (entry.path("effective_period").asLong() != result.path("effective_period").asLong()) {
         System.out.printf(
-            "Pending from %s: %s with sha256 %s%n  To withdraw it: rubicell ruleset withdraw --from %1$s%n",
+            "Pending from %s: %s with sha256 %s%n",
             entry.path("effective_from").asText(),
             entry.at("/ruleset/algorithm").asText(),
             entry.path("sha256").asText());
+        // The leader refuses the withdrawal of its own upgrade.
+        if (!entry.path("caller").asText().startsWith("node:")) {
+          System.out.println(
+              "  To withdraw it: rubicell ruleset withdraw --from "
+                  + entry.path("effective_from").asText());
+        }
       }
     }
   }

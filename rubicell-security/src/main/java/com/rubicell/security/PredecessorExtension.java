@@ -22,20 +22,30 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
  * from other renewals of the same certificate. They are a {@code description} among the subject
  * directory attributes, in hexadecimal.
  */
-final class PredecessorExtension {
+public final class PredecessorExtension {
   /** Yearly renewals for a battery's life, in a certificate of bounded size. */
   private static final int MAX_PREDECESSOR_COUNT = 16;
 
   private PredecessorExtension() {}
 
+  public static String formatSuffixes(List<Integer> suffixes) {
+    return suffixes.stream()
+        .map(suffix -> HexFormat.of().toHexDigits(suffix.intValue()))
+        .collect(Collectors.joining(" "));
+  }
+
+  public static List<Integer> parseSuffixes(String text) {
+    return Arrays.stream(text.split(" ")).map(HexFormat::fromHexDigits).toList();
+  }
+
   static Extension createExtension(CertificateSummary predecessor) throws IOException {
     String text =
-        Stream.concat(
-                Stream.of(predecessor.serialNumber().intValue()),
-                predecessor.predecessorSuffixes().stream())
-            .limit(MAX_PREDECESSOR_COUNT)
-            .map(suffix -> HexFormat.of().toHexDigits(suffix.intValue()))
-            .collect(Collectors.joining(" "));
+        formatSuffixes(
+            Stream.concat(
+                    Stream.of(predecessor.serialNumber().intValue()),
+                    predecessor.predecessorSuffixes().stream())
+                .limit(MAX_PREDECESSOR_COUNT)
+                .toList());
     return Extension.create(
         Extension.subjectDirectoryAttributes,
         false,
@@ -54,7 +64,7 @@ final class PredecessorExtension {
               ASN1Sequence.getInstance(JcaX509ExtensionUtils.parseExtensionValue(extension))
                   .getObjectAt(0));
       String text = ASN1UTF8String.getInstance(attribute.getAttributeValues()[0]).getString();
-      return Arrays.stream(text.split(" ")).map(HexFormat::fromHexDigits).toList();
+      return parseSuffixes(text);
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(
           "the certificate has invalid subjectDirectoryAttributes", e);

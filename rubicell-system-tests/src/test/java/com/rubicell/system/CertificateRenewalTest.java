@@ -1,13 +1,16 @@
 package com.rubicell.system;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.rubicell.node.cluster.CertificateInventory;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.protocol.NodeId;
+import com.rubicell.protocol.RevocationList;
 import com.rubicell.security.AccessRole;
 import com.rubicell.security.CertificateAuthority;
 import com.rubicell.security.CertificateSummary;
@@ -103,6 +106,27 @@ expired,north,5000,5000,10000
     assertFails(
         TestCluster.runCommand(cluster, "certificate", "list", "--role=hub", "--expiring-days=400"),
         readCertificate(hub).serialNumber().toString(16));
+  }
+
+  @Test
+  void recordsThatARenewalDoesNotFollowItsRevokedSibling() throws Exception {
+    Path hub = issueCredentials("hub:forked", VALIDITY);
+    Path copy = Files.createTempDirectory(directory, "copy");
+    Credentials.load(hub).save(copy);
+    for (Path holder : List.of(copy, hub, hub)) {
+      renewCertificate(holder, "/OU=hub/CN=forked").requireSuccess();
+    }
+    var revocations = new RevocationList();
+    revocations.addKey(readCertificate(copy).serialNumber().toString(16));
+
+    List<CertificateSummary> records =
+        new CertificateInventory(cluster.getDirectory())
+            .fetchRenewals(API).stream()
+                .filter(record -> record.identity().name().equals("forked"))
+                .toList();
+
+    assertEquals(List.of(readCertificate(hub)), records);
+    assertFalse(records.getFirst().isRevoked(revocations));
   }
 
   @Test

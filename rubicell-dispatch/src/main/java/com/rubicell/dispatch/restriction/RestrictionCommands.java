@@ -112,7 +112,9 @@ public final class RestrictionCommands {
       Optional<StoredRestriction> stored = state.getRestrictions().findRestriction(id);
       if (!result.ids.add(id)) {
         result.errors.add(new BatteryError(id, "restriction_id must be unique"));
-      } else if (stored.filter(earlier -> earlier.isRepeatedBy(restriction)).isPresent()) {
+      } else if (stored
+          .filter(earlier -> earlier.isRepeatedBy(restriction, timeMillis))
+          .isPresent()) {
         result.isGuaranteed &= stored.get().isGuaranteed();
       } else {
         findError(restriction, stored, timeMillis)

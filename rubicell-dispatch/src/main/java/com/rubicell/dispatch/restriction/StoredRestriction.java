@@ -30,21 +30,15 @@ public record StoredRestriction(
   }
 
   /**
-   * Returns whether adding {@code other} is a repeat. One that was ended early is added anew. A
-   * listing states the start of one that began at once, and may be added again.
+   * Returns whether adding {@code other} at {@code timeMillis} is a repeat. One that was ended
+   * early is added anew. A listing and a restore state the start of one that began at once, so
+   * either may lack it.
    */
-  boolean isRepeatedBy(Restriction other) {
-    var listed =
-        new Restriction(
-            restriction.restrictionId(),
-            restriction.zoneId(),
-            restriction.batteryIds(),
-            Optional.of(startMillis),
-            restriction.endMillis(),
-            restriction.maxExportWatts(),
-            restriction.maxImportWatts(),
-            restriction.reserveWattHours());
-    return (restriction.equals(other) || listed.equals(other)) && endMillis == other.endMillis();
+  boolean isRepeatedBy(Restriction other, long timeMillis) {
+    Restriction listed = restriction.withDefaultStart(startMillis);
+    return (restriction.equals(other)
+            || listed.equals(startMillis <= timeMillis ? other.withDefaultStart(startMillis) : other))
+        && endMillis == other.endMillis();
   }
 
   /** Returns its description for the feed. */

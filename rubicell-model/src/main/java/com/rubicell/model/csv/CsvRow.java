@@ -21,6 +21,8 @@ public final class CsvRow {
   private static final int MAX_EXAMINED_FIELD_COUNT = 10_000;
 
   static final Pattern NUMBER = Pattern.compile("\\s*+[-+−]?\\d[-+\\d.,eE ]*+\\s*+");
+  private static final Pattern QUANTITY =
+      Pattern.compile(NUMBER.pattern() + "(?i:[km]?wh?|%)?\\s*+");
   private static final Pattern TIME = Pattern.compile("\\s*+\\d.{7,19}[T ]\\d\\d?:\\d\\d.*");
 
   private final CsvTable table;
@@ -231,7 +233,7 @@ public final class CsvRow {
     if (table.getColumnCount() == 1) {
       return values.stream().allMatch(Fields::isIdentifier);
     }
-    long numberCount = values.stream().filter(NUMBER.asMatchPredicate()).count();
+    long numberCount = values.stream().filter(QUANTITY.asMatchPredicate()).count();
     return values.size() >= requiredColumnCount
         && (numberCount > 1
             || (numberCount == 1 && values.stream().anyMatch(TIME.asMatchPredicate())));

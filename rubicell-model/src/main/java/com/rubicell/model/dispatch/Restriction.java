@@ -47,6 +47,21 @@ public record Restriction(
     Fields.requireRange("reserve_wh", reserveWattHours.orElse(0), 0, BatteryRating.MAX_VALUE);
   }
 
+  /** Returns this restriction, with {@code timeMillis} as its start if it has none. */
+  public Restriction withDefaultStart(long timeMillis) {
+    return startMillis.isPresent() || timeMillis >= endMillis
+        ? this
+        : new Restriction(
+            restrictionId,
+            zoneId,
+            batteryIds,
+            Optional.of(timeMillis),
+            endMillis,
+            maxExportWatts,
+            maxImportWatts,
+            reserveWattHours);
+  }
+
   /** Returns whether both limits are 0 W, which releases the batteries. */
   public boolean isOptOut() {
     return maxExportWatts.orElse(1) == 0 && maxImportWatts.orElse(1) == 0;

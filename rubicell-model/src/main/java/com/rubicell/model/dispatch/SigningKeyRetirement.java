@@ -4,7 +4,7 @@ import com.rubicell.protocol.Since;
 
 /**
  * Stops a settler's key from signing {@code firstSeal} and later seals, also where the trust file
- * is outdated.
+ * is outdated. For an api node's key, it only lets a restore detect that it was replaced.
  *
  * @param publicKey the Ed25519 key, in lower-case hexadecimal
  */

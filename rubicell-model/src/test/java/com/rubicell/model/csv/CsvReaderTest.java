@@ -63,6 +63,8 @@ final class CsvReaderTest {
       strings = {
         "a,z,T,T,4000,\nH\nb,z,T,T,4000,\n",
         "a,z,,T,0,\nH\n",
+        "a,z,,T,400000W,\nH\nb,z,T,T,4000,\n",
+        "a,z,,T,400 kW,\nH\nb,z,T,T,4000,\n",
         "H\na,z,T,T,4000,\"cable\nb,z,T,T,4000,\"joint\"\n"
       })
   void refusesToSkipARowWithTimesAndOneNumber(String layout) {

@@ -14,6 +14,7 @@ import com.rubicell.security.CertificateSummary;
 import com.rubicell.security.Credentials;
 import com.rubicell.security.Identity;
 import com.rubicell.security.Pem;
+import com.rubicell.security.PredecessorExtension;
 import com.rubicell.security.PrivateFiles;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -110,27 +111,31 @@ public record CertificateInventory(ClusterDirectory cluster) {
     try (var client =
         new ApiClient(List.of(cluster.getRenewalEndpoint(node)), Optional.of(credentials))) {
       byte[] csv = client.get(RenewalServer.RECORDS_PATH).requireSuccess().body();
-      boolean hasRows = csv.length > CertificateSummary.CSV_HEADER.length() + 1;
+      boolean hasRows = csv.length > RenewalServer.RECORDS_HEADER.length() + 1;
       return hasRows ? CsvReader.parse(node.toString(), csv, COLUMNS, this::parseRow) : List.of();
     }
   }
 
   /** Returns every revocation that the dispatch leader has acknowledged. */
   public RevocationList fetchRevocations() throws IOException {
-    var revocations = new RevocationList();
     // An interrupted renewal leaves one directory with a new key beside its old certificate.
     boolean isViewerUsable =
         Credentials.load(cluster.getCredentialsDirectory(AccessRole.VIEWER)).hasMatchingKey();
     try (ApiClient client =
         cluster.createApiClient(isViewerUsable ? AccessRole.VIEWER : AccessRole.AUDITOR)) {
-      int offset = 0;
-      JsonNode page;
-      do {
-        page = client.getJson("/v1/revocations?offset=" + offset).required("revocations");
-        page.forEach(key -> revocations.addKey(key.asText()));
-        offset += page.size();
-      } while (!page.isEmpty());
+      return fetchRevocations(client);
     }
+  }
+
+  public static RevocationList fetchRevocations(ApiClient client) throws IOException {
+    var revocations = new RevocationList();
+    int offset = 0;
+    JsonNode page;
+    do {
+      page = client.getJson("/v1/revocations?offset=" + offset).required("revocations");
+      page.forEach(key -> revocations.addKey(key.asText()));
+      offset += page.size();
+    } while (!page.isEmpty());
     return revocations;
   }
 
@@ -153,7 +158,9 @@ public record CertificateInventory(ClusterDirectory cluster) {
         new BigInteger(row.getText("serial_number"), 16),
         row.getInstant("issued_at").getEpochSecond(),
         row.getInstant("expires_at").getEpochSecond(),
-        List.of(),
+        row.hasValue(RenewalServer.PREDECESSORS_COLUMN)
+            ? PredecessorExtension.parseSuffixes(row.getText(RenewalServer.PREDECESSORS_COLUMN))
+            : List.of(),
         row.hasColumn("issuer")
             ? row.getText("issuer")
             : cluster.configuration().getSettings().clusterId());

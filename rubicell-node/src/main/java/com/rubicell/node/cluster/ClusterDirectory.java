@@ -139,6 +139,23 @@ public record ClusterDirectory(Path root, ClusterConfiguration configuration) {
     return directoryByNode;
   }
 
+  /** Returns each existing data directory of {@code node} other than that of its listed host. */
+  public List<Path> listFormerDataDirectories(NodeId node) throws IOException {
+    String name = node + "/" + NodeContext.DATA_DIRECTORY;
+    Path current = listDataDirectories().get(node);
+    return Stream.concat(
+            listHostFiles("hosts", name).stream(),
+            listHostFiles(ClusterInitializer.FORMER_NODES_DIRECTORY, name).stream())
+        .filter(directory -> !directory.equals(current))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the directory of each host, including those that {@code [hosts]} no longer lists. */
+  public List<Path> listHostDirectories() throws IOException {
+    return listHostFiles("hosts", "").stream().sorted().toList();
+  }
+
   /** Returns each existing path {@code parentName/ANY/fileName}, newest first. */
   List<Path> listHostFiles(String parentName, String fileName) throws IOException {
     if (Files.notExists(root.resolve(parentName))) {

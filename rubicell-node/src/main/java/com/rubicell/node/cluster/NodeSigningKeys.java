@@ -15,8 +15,10 @@ import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Provides the signing keys of settlers and api nodes. */
@@ -101,8 +103,16 @@ public final class NodeSigningKeys {
     addKey(node, NEXT_KEY_FILE);
   }
 
-  public void activateReceiptKey(NodeId node) throws IOException {
-    Path nextFile = cluster.getNodeDirectory(node).resolve(NEXT_KEY_FILE);
+  /** Returns the public key with which an api node signs, in hexadecimal. */
+  public static Optional<String> findReceiptKey(ClusterDirectory cluster, NodeId node)
+      throws IOException {
+    return Optional.ofNullable(
+            KeyDirectory.readSigningKeys(cluster.getNodeDirectory(node)).get(SigningKey.FILE_NAME))
+        .map(key -> HexFormat.of().formatHex(key.getVerificationKey().toBytes()));
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@link #addReceiptKey} has been called. */
+  public void requireNextReceiptKey(NodeId node) throws IOException {
     SigningKey key =
         KeyDirectory.readSigningKeys(cluster.getNodeDirectory(node)).get(NEXT_KEY_FILE);
     if (key == null
@@ -110,6 +120,11 @@ public final class NodeSigningKeys {
       throw new IllegalArgumentException(
           node + " has no new key in the trust file; run the command without --activate first");
     }
+  }
+
+  public void activateReceiptKey(NodeId node) throws IOException {
+    requireNextReceiptKey(node);
+    Path nextFile = cluster.getNodeDirectory(node).resolve(NEXT_KEY_FILE);
     Files.move(
         nextFile, nextFile.resolveSibling(SigningKey.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }

@@ -132,6 +132,14 @@ public final class ClusterRestorer {
   }
 
   public RestoreReport restoreCluster() throws IOException {
+    return restoreCluster(_ -> {});
+  }
+
+  /**
+   * Calls {@code reportListener} before the first replica is replaced. If the restore is then
+   * interrupted, its repetition cannot always give the same report.
+   */
+  public RestoreReport restoreCluster(Consumer<RestoreReport> reportListener) throws IOException {
     try (var locks = new NodeLocks()) {
       locks.acquireLocks(cluster, /* createsFiles= */ true);
       try (var stagingArea = new StagingArea(oldCluster, cluster)) {
@@ -143,6 +151,7 @@ public final class ClusterRestorer {
         if (hasEmptyArchive()) {
           ArchiveSetup.createOwnArchives(cluster, settings.getSettlers(), cluster.root());
         }
+        reportListener.accept(report);
         stagingArea.installDirectories(createConfiguration(report.journals().getFirst()));
         return report;
       }
@@ -218,8 +227,7 @@ public final class ClusterRestorer {
             && rebalancedShard.isEmpty()
             && restrictions.entries().isEmpty()
             && restrictions.missingPaths().isEmpty()
-            && shardTails.stream()
-                .allMatch(tail -> tail.getMaxInstructionIndex() <= dispatch.getLastIndex());
+            && shardTails.stream().noneMatch(ShardTail::showsLostInstruction);
     // A lost entry may have ended any instruction, so billing stops where certainty does.
     long idleMillis =
         isComplete
@@ -249,6 +257,13 @@ public final class ClusterRestorer {
           "the cluster directory trusts the retired authorities "
               + retiredAuthorities
               + ". Use one from after 'authority retire'. If none exists, pass --accept-gaps, and replace the authority again at once");
+    }
+    List<String> retiredReceiptKeys = sources.listRetiredReceiptKeys(state.getRegistry());
+    if (!acceptsGaps && !retiredReceiptKeys.isEmpty()) {
+      throw new IOException(
+          "the cluster directory has the replaced receipt keys of "
+              + retiredReceiptKeys
+              + ". Use one from after 'rotate-key --activate'. If none exists, pass --accept-gaps, and replace those keys again at once");
     }
     rebuilder.finishReplicas(idleMillis);
 
@@ -285,7 +300,9 @@ public final class ClusterRestorer {
         missingSeals,
         gapEditor.getDiscardedEntries(),
         ignoredDisks,
-        retiredAuthorities);
+        retiredAuthorities,
+        retiredReceiptKeys,
+        history.listDamagedManifests());
   }
 
   private void scanTails() throws IOException {
@@ -298,7 +315,11 @@ public final class ClusterRestorer {
     for (int shard = 0;
         shard <= cluster.getTopology().getNodes(NodeRole.METERING).getLast().shard();
         shard++) {
-      shardTails.add(new ShardTail(settings.periodSeconds()));
+      shardTails.add(
+          new ShardTail(
+              settings.periodSeconds(),
+              journals.getFirst().getLastIndex(),
+              journals.getFirst().getLastTimeMillis()));
       scanTail(JournalIds.forShard(shard), shardTails.getLast()::addEntry);
     }
   }

@@ -10,7 +10,11 @@ import com.rubicell.settler.history.ArchivedEpochs.History;
 import com.rubicell.settler.history.ArchivedHistory;
 import com.rubicell.verifier.store.SpoolEpoch;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,6 +43,16 @@ final class HistorySelector {
                           + continuedEpoch.getAsInt()));
     }
     List<History> candidates = epochs.listLatestHistories();
+    Optional<History> earlier = epochs.findLongerEarlierHistory();
+    if (earlier.isPresent()) {
+      throw new IOException(
+          "the archive has "
+              + earlier.get()
+              + ", but an earlier restore lacked those seals, and continued as "
+              + candidates.getLast()
+              + ". To keep them, follow 'Abandoning a restore' in docs/restore.md, and restore again. To continue without them, pass --from-epoch "
+              + candidates.getLast().epoch());
+    }
     if (candidates.size() == 1) {
       return candidates.getFirst();
     }
@@ -56,16 +70,20 @@ final class HistorySelector {
 
   private static Set<Integer> readDiskEpochs(ClusterDirectory cluster) throws IOException {
     var epochs = new TreeSet<Integer>();
-    for (NodeId node : cluster.getTopology().getNodes()) {
-      if (node.role() == NodeRole.SETTLER) {
-        epochs.add(
-            ArchivedHistory.findLastSpoolEpoch(
-                List.of(new DirectoryArchive(cluster.getDataDirectory(node))),
-                JournalIds.DISPATCH));
-      } else if (SurvivingReplica.isReplica(node)) {
-        SurvivingReplica.openReplica(cluster, node, cluster.getDataDirectory(node), _ -> {})
-            .filter(SurvivingReplica::hasRun)
-            .ifPresent(replica -> epochs.add(replica.epoch()));
+    for (Map.Entry<NodeId, Path> data : cluster.listDataDirectories().entrySet()) {
+      NodeId node = data.getKey();
+      var directories = new ArrayList<>(cluster.listFormerDataDirectories(node));
+      directories.add(data.getValue());
+      for (Path directory : directories) {
+        if (node.role() == NodeRole.SETTLER) {
+          epochs.add(
+              ArchivedHistory.findLastSpoolEpoch(
+                  List.of(new DirectoryArchive(directory)), JournalIds.DISPATCH));
+        } else if (SurvivingReplica.isReplica(node)) {
+          SurvivingReplica.openReplica(cluster, node, directory, _ -> {})
+              .filter(SurvivingReplica::hasRun)
+              .ifPresent(replica -> epochs.add(replica.epoch()));
+        }
       }
     }
     epochs.remove(SpoolEpoch.UNKNOWN);

@@ -128,15 +128,26 @@ record LostRestrictions(
       DispatchEntry payload = DispatchEntry.decode(entry).orElseThrow();
       if (payload instanceof RestrictionParts parts) {
         List<DispatchEntry> decodedParts = decodeParts(parts);
-        payloads.addAll(decodedParts);
+        decodedParts.forEach(part -> payloads.add(fixStartTimes(part, entry)));
         expandedParts = new HashSet<>(decodedParts);
       } else if (!expandedParts.remove(payload)) {
-        payloads.add(payload);
+        payloads.add(fixStartTimes(payload, entry));
         if (payload instanceof RestrictionAddition || payload instanceof RestrictionEnd) {
           expandedParts.clear();
         }
       }
     }
     return payloads;
+  }
+
+  /** A restriction without a start would otherwise begin at the time of its repetition. */
+  private static DispatchEntry fixStartTimes(DispatchEntry payload, Entry original) {
+    return payload instanceof RestrictionAddition addition
+        ? new RestrictionAddition(
+            addition.caller(),
+            addition.restrictions().stream()
+                .map(restriction -> restriction.withDefaultStart(original.header().timeMillis()))
+                .toList())
+        : payload;
   }
 }

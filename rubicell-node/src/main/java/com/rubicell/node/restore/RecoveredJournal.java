@@ -297,7 +297,12 @@ final class RecoveredJournal implements ArchivedHistory.RetainedEntries {
                         && replica.hasRun()
                         && !replica.log().getMetadata().voterState().blank())
             .toList();
-    int survivors = Membership.createBitmap(voters.stream().map(SurvivingReplica::node).toList());
+    int survivors =
+        Membership.createBitmap(
+            voters.stream()
+                .filter(replica -> !replica.isOfFormerHost())
+                .map(SurvivingReplica::node)
+                .toList());
     return voters.stream()
             .map(replica -> replica.log().getMetadata().voterState().membership())
             .reduce((first, second) -> second.isNewerThan(first) ? second : first)

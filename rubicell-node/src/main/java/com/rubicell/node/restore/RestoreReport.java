@@ -24,6 +24,8 @@ import java.util.List;
  * @param ignoredDisks the reason for each replica, and each history of the archive, that was not
  *     used
  * @param retiredAuthorities those that the restored nodes trust again
+ * @param retiredReceiptKeys the api nodes that would sign with a key that has been replaced
+ * @param damagedManifests the signed seals of whose manifest no intact copy exists
  */
 public record RestoreReport(
     int epoch,
@@ -41,7 +43,9 @@ public record RestoreReport(
     List<Long> missingSeals,
     List<DiscardedEntry> discardedEntries,
     List<String> ignoredDisks,
-    List<String> retiredAuthorities) {
+    List<String> retiredAuthorities,
+    List<String> retiredReceiptKeys,
+    List<Long> damagedManifests) {
 
   /** An intact dispatch entry that refers to something in a gap. */
   public record DiscardedEntry(long index, String type) {}

@@ -6,6 +6,7 @@ import com.rubicell.dispatch.fleet.Registry;
 import com.rubicell.model.dispatch.KeyAnnouncement;
 import com.rubicell.node.cluster.AuthorityRotation;
 import com.rubicell.node.cluster.ClusterDirectory;
+import com.rubicell.node.cluster.NodeSigningKeys;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
@@ -62,17 +63,57 @@ final class RestoreSources {
     epochs = ArchivedEpochs.readEpochs(cluster.configuration(), wholeArchives, trustFile);
     layout = HistorySelector.selectHistory(cluster, epochs, continuedEpoch).layout();
     archives = wholeArchives.stream().map(layout::createView).toList();
-    stores =
+    lastArchivedSeal = ManifestFiles.findLastSealNumber(archives);
+    List<ListableSource> usedStores =
         addDirectories(
             archives,
-            cluster.listDataDirectories().entrySet().stream()
-                .filter(data -> data.getKey().role() == NodeRole.SETTLER)
-                .map(Map.Entry::getValue));
-    long sealNumber = 0;
-    for (ListableSource source : archives) {
-      sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(source));
+            cluster.getTopology().getNodes(NodeRole.SETTLER).stream()
+                .map(cluster::getDataDirectory));
+    var allStores = new ArrayList<>(usedStores);
+    for (ListableSource other :
+        addDirectories(
+            List.of(),
+            cluster.listHostDirectories().stream().map(configuration::resolveDirectory))) {
+      if (!wholeArchives.contains(other)) {
+        allStores.add(
+            requireNoLaterSeal(layout.createView(other), lastArchivedSeal, "the archive"));
+      }
     }
-    lastArchivedSeal = sealNumber;
+    long lastUsedSeal = ManifestFiles.findLastSealNumber(usedStores);
+    for (ListableSource other : addDirectories(List.of(), listOtherSettlerDirectories().stream())) {
+      allStores.add(requireNoLaterSeal(other, lastUsedSeal, "the data"));
+    }
+    stores = List.copyOf(allStores);
+  }
+
+  /** Returns the data of the settlers that {@code [hosts]} lacks, or lists on another host. */
+  private List<Path> listOtherSettlerDirectories() throws IOException {
+    var directories = new ArrayList<Path>();
+    for (Map.Entry<NodeId, Path> data : cluster.listDataDirectories().entrySet()) {
+      if (data.getKey().role() == NodeRole.SETTLER) {
+        if (!cluster.getTopology().contains(data.getKey())) {
+          directories.add(data.getValue());
+        }
+        directories.addAll(cluster.listFormerDataDirectories(data.getKey()));
+      }
+    }
+    return directories;
+  }
+
+  /** No settler runs on {@code store}, so none could serve a seal that only it has. */
+  private static ListableSource requireNoLaterSeal(
+      ListableSource store, long lastSealNumber, String kind) throws IOException {
+    long sealNumber = ManifestFiles.findLastSealNumber(store);
+    if (sealNumber > lastSealNumber) {
+      throw new IOException(
+          store
+              + " has seal "
+              + sealNumber
+              + ", but no settler in [hosts] uses that directory. Put it in place of "
+              + kind
+              + " of a listed settler. If it is of an abandoned restore, move it out of the cluster directory");
+    }
+    return store;
   }
 
   /** Returns the archive, each host's own archive directory, and each settler's data directory. */
@@ -128,8 +169,7 @@ final class RestoreSources {
 
   /** The last manifest need not show a rotation, because a majority of the settlers signs it. */
   void requireCurrentTrustFile(Registry registry, long signedSealNumber) throws IOException {
-    var revocations = new RevocationList();
-    registry.getRevocationKeys().forEach(revocations::addKey);
+    RevocationList revocations = createRevocationList(registry);
     int settlerCount = cluster.configuration().getSettings().settlerCount();
     for (NodeId settler : listSettlers(registry, settlerCount)) {
       Registry.Fact announcement = registry.findLastAnnouncement(settler.toString()).orElse(null);
@@ -177,6 +217,26 @@ final class RestoreSources {
             .toList();
   }
 
+  /** Returns the api nodes whose signing key in the cluster directory has been replaced since. */
+  List<String> listRetiredReceiptKeys(Registry registry) throws IOException {
+    RevocationList revocations = createRevocationList(registry);
+    var nodeNames = new ArrayList<String>();
+    for (NodeId node : cluster.getTopology().getNodes(NodeRole.API)) {
+      if (NodeSigningKeys.findReceiptKey(cluster, node)
+          .filter(key -> revocations.getRetirementSeal(key) != Long.MAX_VALUE)
+          .isPresent()) {
+        nodeNames.add(node.toString());
+      }
+    }
+    return nodeNames;
+  }
+
+  private static RevocationList createRevocationList(Registry registry) {
+    var revocations = new RevocationList();
+    registry.getRevocationKeys().forEach(revocations::addKey);
+    return revocations;
+  }
+
   /** Includes those that were added after this copy of the cluster directory was made. */
   private static List<NodeId> listSettlers(Registry registry, int configuredCount) {
     return IntStream.iterate(0, index -> index + 1)
@@ -193,7 +253,9 @@ final class RestoreSources {
     for (TrustedKey key : trustFile.keys()) {
       long retirementSeal =
           revocations.getRetirementSeal(HexFormat.of().formatHex(key.key().toBytes()));
-      if (retirementSeal != Long.MAX_VALUE && key.lastSeal() >= retirementSeal) {
+      if (key.signer().role() == NodeRole.SETTLER
+          && retirementSeal != Long.MAX_VALUE
+          && key.lastSeal() >= retirementSeal) {
         throw new IOException(
             "a key of "
                 + key.signer()

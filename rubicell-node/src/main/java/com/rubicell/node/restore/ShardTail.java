@@ -19,17 +19,27 @@ import java.util.stream.IntStream;
  */
 final class ShardTail {
   private final int periodSeconds;
+  private final long lastDispatchIndex;
+  private final long lastDispatchSecond;
   private final ReadingBatch batch = new ReadingBatch();
 
   /** Each entry that names a higher battery index than all before it. */
   private final NavigableMap<Integer, Long> entryIndexByMaxBattery = new TreeMap<>();
 
   private final BitSet batteryIndexes = new BitSet();
-  private long maxInstructionIndex;
+
+  /** The batteries that name an instruction after the dispatch journal's end. */
+  private final BitSet laterInstructionBatteries = new BitSet();
+
+  /** Those of them that name one for a second in which it cannot have existed. */
+  private final BitSet unreliableBatteries = new BitSet();
+
   private long discardedReadingCount;
 
-  ShardTail(int periodSeconds) {
+  ShardTail(int periodSeconds, long lastDispatchIndex, long lastDispatchMillis) {
     this.periodSeconds = periodSeconds;
+    this.lastDispatchIndex = lastDispatchIndex;
+    this.lastDispatchSecond = lastDispatchMillis / 1000;
   }
 
   void addEntry(Entry entry) {
@@ -37,7 +47,7 @@ final class ShardTail {
       for (EarlyReading reading : EarlyReadingChange.decode(entry.payload()).added()) {
         recordBatteryIndex(entry, reading.batteryIndex());
         batteryIndexes.set(reading.batteryIndex());
-        maxInstructionIndex = Math.max(maxInstructionIndex, reading.instructionIndex());
+        recordInstruction(reading.batteryIndex(), reading.second(), reading.instructionIndex());
       }
     }
     if (entry.header().type() != ReadingBatch.ENTRY_TYPE) {
@@ -51,7 +61,22 @@ final class ShardTail {
       batteryIndexes.set(batch.getBatteryIndexes()[row]);
     }
     for (int group = 0; group < batch.getGroupCount(); group++) {
-      maxInstructionIndex = Math.max(maxInstructionIndex, batch.getInstructionIndex(group));
+      for (int row = batch.getGroupStart(group); row < batch.getGroupEnd(group); row++) {
+        recordInstruction(
+            batch.getBatteryIndexes()[row],
+            entry.header().period() * periodSeconds + batch.getSecondOffsets()[row],
+            batch.getInstructionIndex(group));
+      }
+    }
+  }
+
+  private void recordInstruction(int batteryIndex, long second, long instructionIndex) {
+    if (instructionIndex > lastDispatchIndex) {
+      laterInstructionBatteries.set(batteryIndex);
+      // A meter's second may be a fraction behind journal time.
+      if (second + 1 < lastDispatchSecond) {
+        unreliableBatteries.set(batteryIndex);
+      }
     }
   }
 
@@ -60,8 +85,9 @@ final class ShardTail {
     return batteryIndexes.get(0, batteryCount).stream();
   }
 
-  long getMaxInstructionIndex() {
-    return maxInstructionIndex;
+  /** A battery supplies its instruction index, so one that is shown to be wrong is no evidence. */
+  boolean showsLostInstruction() {
+    return laterInstructionBatteries.cardinality() > unreliableBatteries.cardinality();
   }
 
   /** Returns the index up to which every reading is of one of {@code batteryCount} batteries. */

@@ -26,8 +26,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** The data directory of a stopped replica. */
-record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, StoredLog log) {
+/**
+ * The data directory of a stopped replica.
+ *
+ * @param isOfFormerHost whether the node may have run elsewhere since, so that this is an old copy
+ */
+record SurvivingReplica(
+    NodeId node, Path dataDirectory, int epoch, Disk disk, StoredLog log, boolean isOfFormerHost) {
   /** Raft's order: the log with the greater last term, and then the longer, is more up to date. */
   private static final Comparator<EntryBoundary> LOG_ORDER =
       Comparator.comparingLong(EntryBoundary::term).thenComparingLong(EntryBoundary::index);
@@ -50,6 +55,19 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
           openReplica(cluster, node, data.getValue(), ignoredDisks).orElse(null);
       if (replica != null && !replica.isOutputOfInterruptedRestore(cluster)) {
         replicas.add(replica);
+      }
+      for (Path directory : cluster.listFormerDataDirectories(node)) {
+        openReplica(cluster, node, directory, ignoredDisks)
+            .map(
+                former ->
+                    new SurvivingReplica(
+                        node,
+                        directory,
+                        former.epoch,
+                        former.disk,
+                        former.log,
+                        /* isOfFormerHost= */ true))
+            .ifPresent(replicas::add);
       }
       if (!cluster.getTopology().contains(node)) {
         continue;
@@ -107,7 +125,9 @@ record SurvivingReplica(NodeId node, Path dataDirectory, int epoch, Disk disk, S
         ignoredDisks.accept(directory + " belongs to a cluster with another certificate authority");
       } else if (owner.startsWith(ownerPrefix)) {
         int epoch = Integer.parseInt(owner.substring(ownerPrefix.length()));
-        var replica = new SurvivingReplica(node, directory, epoch, disk, log.get());
+        var replica =
+            new SurvivingReplica(
+                node, directory, epoch, disk, log.get(), /* isOfFormerHost= */ false);
         if (replica.hasRun() || log.get().getLastBoundary().index() > 0) {
           return Optional.of(replica);
         }

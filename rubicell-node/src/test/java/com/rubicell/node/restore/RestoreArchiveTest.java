@@ -20,6 +20,7 @@ import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.protocol.Digest;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
+import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.archive.FileSource;
 import com.rubicell.settler.archive.ListableSource;
 import com.rubicell.settler.signing.KeyDirectory;
@@ -40,6 +41,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +148,41 @@ class RestoreArchiveTest extends RestoreFixture {
 
     assertEquals(2, report.lastSeal());
     assertEquals(dispatchLog.size(), report.journals().getFirst().lastIndex());
+  }
+
+  @Test
+  void refusesToIgnoreTheSealsThatAnEarlierRestoreLacked() throws IOException {
+    Path backup = directory.resolve("backup");
+    publishSeals(backup, 1);
+    Directories.deleteRecursively(backup.resolve("spool"));
+    publishSeals(getArchive().rootDirectory());
+    Directories.deleteRecursively(getArchive().rootDirectory().resolve("spool"));
+    assertEquals(1, openRestorer(new DirectoryArchive(backup), false).restoreCluster().lastSeal());
+
+    assertFailure("the archive has epoch 1 up to seal 2", () -> openRestorer().checkRestore());
+
+    RestoreReport report =
+        new ClusterRestorer(
+                ClusterDirectory.open(cluster.root()),
+                3,
+                OptionalInt.of(2),
+                getArchive(),
+                List.of(),
+                false)
+            .checkRestore();
+    assertEquals(1, report.lastSeal());
+    assertTrue(report.ignoredDisks().getFirst().contains("epoch 1 up to seal 2"));
+  }
+
+  @Test
+  void namesAnEarlierManifestOfWhichNoCopyIsIntact() throws IOException {
+    publishSeals(getArchive().rootDirectory());
+    flipBit(getArchive().rootDirectory().resolve("manifests/0000000001.json"), 200);
+    assertEquals(List.of(1L), openRestorer().checkRestore().damagedManifests());
+
+    publishSeals(cluster.getDataDirectory(NodeId.parse("settler-0")));
+
+    assertEquals(List.of(), openRestorer().checkRestore().damagedManifests());
   }
 
   @Test

@@ -12,13 +12,16 @@ import com.rubicell.protocol.NodeId;
 import com.rubicell.verifier.store.RangeSpool;
 import com.rubicell.verifier.store.SpoolPaths;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One flipped bit in the only copy of the dispatch journal costs at most its own entry. */
 class RestoreDamageTest extends RestoreFixture {
@@ -96,19 +99,54 @@ class RestoreDamageTest extends RestoreFixture {
   @Test
   void needsAMajorityOfTheSpoolsThatEndWithDifferentHeaders() throws IOException {
     writeSpoolWithDamagedLastHeader(dispatchLog, /* offset= */ 16);
-    writeSpool("settler-1", dispatchLog);
+    removeTrailer(writeSpool("settler-1", dispatchLog));
     assertRefused("from entry " + dispatchLog.size());
 
-    writeSpool("settler-2", dispatchLog);
+    removeTrailer(writeSpool("settler-2", dispatchLog));
     createRestorer(false).restoreCluster();
 
     assertLogStartsWith(dispatchLog, "dispatch-4");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheLastEntryOfTheOnlySpoolAfterAnyDamageToItsHeader(boolean followsASeal)
+      throws IOException {
+    Path store = cluster.getDataDirectory(NodeId.parse("settler-0"));
+    if (followsASeal) {
+      appendReadings(0);
+      appendSeal(1);
+      appendEntry(dispatchLog, 1, new RevisionRequest("last"));
+      publishSeals(store);
+    } else {
+      writeSpool("settler-0", dispatchLog);
+    }
+    Path headersFile = store.resolve(SpoolPaths.getHeadersPath(0));
+    int startOffset = ((int) Files.size(headersFile) / EntryHeader.BYTES - 1) * EntryHeader.BYTES;
+    var lastEntry = new Gap(dispatchLog.size(), dispatchLog.size());
+    for (int offset = 4; startOffset + offset < Files.size(headersFile); offset += 4) {
+      flipBit(headersFile, startOffset + offset);
+
+      RestoreReport.Journal journal = checkDispatchJournal();
+
+      // The previousHash is repaired, and a damaged trailer is ignored.
+      boolean isLost = offset < EntryHeader.BYTES - 32;
+      assertEquals(isLost ? List.of(lastEntry) : List.of(), journal.gaps(), "at " + offset);
+      assertEquals(dispatchLog.size() - (isLost ? 1 : 0), journal.lastIndex(), "at " + offset);
+      flipBit(headersFile, startOffset + offset);
+    }
+  }
+
+  /** Writes it as format version 6 did. */
   private void writeSpoolWithDamagedLastHeader(List<Entry> log, int offset) throws IOException {
     flipBit(
-        writeSpool("settler-0", log).resolve(SpoolPaths.getHeadersPath(0)),
-        (log.size() - 1) * EntryHeader.BYTES + offset);
+        removeTrailer(writeSpool("settler-0", log)), (log.size() - 1) * EntryHeader.BYTES + offset);
+  }
+
+  private static Path removeTrailer(Path store) throws IOException {
+    Path file = store.resolve(SpoolPaths.getHeadersPath(0));
+    byte[] bytes = Files.readAllBytes(file);
+    return Files.write(file, Arrays.copyOf(bytes, bytes.length - bytes.length % EntryHeader.BYTES));
   }
 
   private RestoreReport.Journal checkDispatchJournal() throws IOException {

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.rubicell.configuration.ClusterConfiguration;
 import com.rubicell.consensus.storage.TestMetadata;
 import com.rubicell.journal.JournalIds;
+import com.rubicell.model.reading.ReadingBatch;
+import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.LocalCluster;
 import com.rubicell.node.cluster.LocalTopology;
@@ -14,6 +16,7 @@ import com.rubicell.node.cluster.NodeProcesses;
 import com.rubicell.node.storage.Replicas;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.Directories;
+import com.rubicell.verifier.store.RangeSpool;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,9 +24,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which data directories a restore counts as surviving replicas, and when it may replace them. */
 class RestoreDirectoriesTest extends RestoreFixture {
@@ -62,6 +69,79 @@ class RestoreDirectoriesTest extends RestoreFixture {
     openRestorer().restoreCluster();
 
     assertLogStartsWith(dispatchLog, "dispatch-4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hosts/former", "former-nodes/former-1"})
+  void readsTheDisksOfAFormerHostButTakesThemForOldCopies(String hostPath) throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    enrolBattery(1, List.of());
+    for (String node : List.of("dispatch-1", "dispatch-2")) {
+      Path data = cluster.root().resolve(hostPath).resolve(node + "/data");
+      seedDirectory(data, node, dispatchLog);
+      TestMetadata.rewriteMetadata(Replicas.openDisk(data));
+    }
+    appendReadings(0, 1);
+    new RangeSpool(cluster.root().resolve(hostPath).resolve("settler-0/data"), 0, List.of(), 1)
+        .appendEntry(shardLog.getFirst());
+
+    assertEquals(List.of(false, false), listCompleteFlags(openRestorer().restoreCluster()));
+
+    assertLogStartsWith(dispatchLog, "dispatch-4");
+    assertLogStartsWith(shardLog, "metering-0-0");
+    assertEquals(3, openRestorer().checkRestore().epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"settler-0/data", "archive"})
+  void refusesASealThatOnlyAFormerHostHas(String path) throws IOException {
+    Files.writeString(
+        cluster.root().resolve(ClusterConfiguration.FILE_NAME),
+        cluster.configuration().edit(document -> document.remove("archive")).format());
+    writeReplica("dispatch-0", dispatchLog, 2);
+    appendReadings(0);
+    appendSeal(1);
+    Path store = cluster.root().resolve("hosts/former").resolve(path);
+    publishSeals(store);
+
+    assertFailure(store + " has seal 1", () -> openRestorer().checkRestore());
+
+    Path listed = cluster.getHostDirectory(NodeId.parse("settler-0")).resolve(path);
+    Directories.deleteRecursively(listed);
+    Files.move(store, listed);
+    assertEquals(1, openRestorer().checkRestore().lastSeal());
+  }
+
+  @Test
+  void reportsBeforeItReplacesAnyReplica() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    var epochs = new ArrayList<Integer>();
+
+    openRestorer()
+        .restoreCluster(
+            report -> {
+              assertTrue(Files.notExists(cluster.getDataDirectory(NodeId.parse("dispatch-4"))));
+              epochs.add(report.epoch());
+            });
+
+    assertEquals(List.of(2), epochs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "10, false"})
+  void takesNoReadingFromBeforeTheLastEntryForEvidenceOfALaterOne(int second, boolean isComplete)
+      throws IOException {
+    for (int i = 0; i < 3; i++) {
+      writeReplica("dispatch-" + i, dispatchLog, 2);
+    }
+    var builder = new ReadingBatchBuilder();
+    builder.addReading(0, second, 100, /* instructionIndex= */ 1_000_000);
+    builder.addReading(0, 20, 100, /* instructionIndex= */ 1_000_001);
+    long period = settings.settlementStartSecond() / settings.periodSeconds();
+    appendEntry(shardLog, SHARD, 1, ReadingBatch.ENTRY_TYPE, period, builder.encode());
+    writeReplica("metering-0-0", shardLog, 1);
+
+    assertEquals(List.of(isComplete, false), listCompleteFlags(openRestorer().checkRestore()));
   }
 
   @Test

@@ -222,7 +222,11 @@ abstract class RestoreFixture {
 
   /** Combines the segment of the whole log with the metadata of its committed part. */
   void writeReplica(String node, List<Entry> log, int commitIndex) throws IOException {
-    Path dataDirectory = cluster.getDataDirectory(NodeId.parse(node));
+    writeReplica(cluster.getDataDirectory(NodeId.parse(node)), node, log, commitIndex);
+  }
+
+  void writeReplica(Path dataDirectory, String node, List<Entry> log, int commitIndex)
+      throws IOException {
     seedDirectory(dataDirectory, node, log);
     seedDirectory(directory.resolve(node), node, log.subList(0, commitIndex));
     Files.copy(
@@ -317,19 +321,30 @@ abstract class RestoreFixture {
 
   /** Leaves the seals after {@code lastSealNumber} pending in the spool. */
   void publishSeals(Path store, long lastSealNumber) throws IOException {
+    publishSeals(store, dispatchLog, shardLog, lastSealNumber, lastSealNumber);
+  }
+
+  /** The seals after {@code lastSignedSeal} and up to {@code lastWrittenSeal} get no manifest. */
+  void publishSeals(
+      Path store,
+      List<Entry> dispatchEntries,
+      List<Entry> shardEntries,
+      long lastSignedSeal,
+      long lastWrittenSeal)
+      throws IOException {
     var spool = new RangeSpool(store, 0, List.of(), settings.epoch());
-    for (Entry entry : Stream.concat(dispatchLog.stream(), shardLog.stream()).toList()) {
+    for (Entry entry : Stream.concat(dispatchEntries.stream(), shardEntries.stream()).toList()) {
       spool.appendEntry(entry);
     }
     var catalog = new Catalog(store);
-    for (Entry entry : dispatchLog) {
+    for (Entry entry : dispatchEntries) {
       if (entry.header().type() == DispatchEntryType.SEAL.getNumber()
-          && spool.getLastSealNumber() < lastSealNumber) {
-        SealManifest manifest =
-            signManifest(
-                store, spool.completeNextSeal().orElseThrow(), entry.header().computeHash());
-        catalog.openSeal(manifest);
-        catalog.completeSeal(manifest.sealNumber());
+          && spool.getLastSealNumber() < lastWrittenSeal) {
+        RangeSpool.SealedRange range = spool.completeNextSeal().orElseThrow();
+        if (range.seal().number() <= lastSignedSeal) {
+          catalog.openSeal(signManifest(store, range, entry.header().computeHash()));
+          catalog.completeSeal(range.seal().number());
+        }
       }
     }
   }

@@ -107,6 +107,7 @@ class RestoreRandomDamageTest extends RestoreFixture {
             new RestrictionParts(isEnd, parts.stream().map(DispatchEntry::encode).toList()));
         long partsIndex = dispatchLog.size();
         for (DispatchEntry part : parts) {
+          timeMillis -= 1000; // A part that is taken from its RestrictionParts has that time.
           appendEntry(dispatchLog, 1, part);
           partsIndexByIndex.put((long) dispatchLog.size(), partsIndex);
         }
@@ -215,10 +216,15 @@ class RestoreRandomDamageTest extends RestoreFixture {
 
   private static Map<String, Restriction> computeOpenRestrictions(Stream<Entry> entries) {
     var restrictionById = new TreeMap<String, Restriction>();
-    for (DispatchEntry entry :
-        entries.flatMap(each -> DispatchEntry.decode(each).stream()).toList()) {
+    for (Entry each : entries.toList()) {
+      DispatchEntry entry = DispatchEntry.decode(each).orElse(null);
       if (entry instanceof RestrictionAddition addition) {
-        addition.restrictions().forEach(added -> restrictionById.put(added.restrictionId(), added));
+        addition
+            .restrictions()
+            .forEach(
+                added ->
+                    restrictionById.put(
+                        added.restrictionId(), added.withDefaultStart(each.header().timeMillis())));
       } else if (entry instanceof RestrictionEnd end) {
         end.restrictionIds().forEach(restrictionById::remove);
       }

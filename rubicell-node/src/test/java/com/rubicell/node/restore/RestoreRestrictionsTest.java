@@ -25,6 +25,7 @@ import com.rubicell.model.dispatch.RevocationEntry;
 import com.rubicell.model.dispatch.SigningKeyRetirement;
 import com.rubicell.model.statement.StatementJson;
 import com.rubicell.node.cluster.AuthorityRotation;
+import com.rubicell.node.cluster.NodeSigningKeys;
 import com.rubicell.protocol.NodeId;
 import com.rubicell.settler.archive.ArchiveMarker;
 import com.rubicell.settler.archive.Directories;
@@ -226,7 +227,7 @@ class RestoreRestrictionsTest extends RestoreFixture {
   @ValueSource(ints = {2, 3})
   void refusesATrustFileThatTrustsARetiredKey(int survivingEntryCount) throws IOException {
     TrustFile trustFile = TrustInputs.readTrustFile(cluster.getTrustFile());
-    TrustedKey key = trustFile.keys().getFirst();
+    TrustedKey key = trustFile.keys().getLast();
     appendEntry(
         dispatchLog,
         1,
@@ -275,6 +276,23 @@ class RestoreRestrictionsTest extends RestoreFixture {
     assertRefused("trusts the retired authorities");
     assertEquals(
         List.of(settings.clusterId()), createRestorer(true).checkRestore().retiredAuthorities());
+  }
+
+  @Test
+  void refusesADirectoryWithAReplacedReceiptKey() throws IOException {
+    writeReplica("dispatch-0", dispatchLog, 2);
+    NodeId api = NodeId.parse("api-0");
+    String oldKey = NodeSigningKeys.findReceiptKey(cluster, api).orElseThrow();
+    appendEntry(dispatchLog, 1, new SigningKeyRetirement("test", oldKey, 1));
+    archiveRestrictions();
+    var keys = new NodeSigningKeys(cluster);
+    keys.addReceiptKey(api);
+
+    assertRefused("the replaced receipt keys of [api-0]");
+    assertEquals(List.of("api-0"), createRestorer(true).checkRestore().retiredReceiptKeys());
+
+    keys.activateReceiptKey(api);
+    assertEquals(List.of(), createRestorer(false).restoreCluster().retiredReceiptKeys());
   }
 
   @Test
@@ -361,7 +379,7 @@ class RestoreRestrictionsTest extends RestoreFixture {
                         "away-" + index,
                         "",
                         List.of("battery-0"),
-                        Optional.empty(),
+                        Optional.of(timeMillis),
                         timeMillis + 3_600_000,
                         Optional.of(0),
                         Optional.of(0),

@@ -46,6 +46,13 @@ public final class Catalog {
   private final NavigableSet<ManifestId> pendingCorrections = new TreeSet<>();
   private final NavigableSet<ManifestId> completeCorrections = new TreeSet<>();
   private final NavigableSet<ManifestId> unreadableManifests = new TreeSet<>();
+
+  /**
+   * The unreadable seals whose revisions are unknown. Each may have revised any period before its
+   * value, which is the first that the next readable seal closed.
+   */
+  private final Map<Long, Long> endPeriodByUnindexedSeal = new TreeMap<>();
+
   private final LinkedHashMap<ManifestId, Manifest> cachedManifests = new LinkedHashMap<>();
   private final NavigableMap<Long, LongList> sealNumbersByPeriod = new TreeMap<>();
 
@@ -160,11 +167,15 @@ public final class Catalog {
     return List.copyOf(unreadableManifests);
   }
 
-  /**
-   * Records a revision that a seal yielded, although its manifest is unreadable. Its listing fails.
-   */
-  synchronized void registerUnreadableRevision(ManifestId revision) {
-    indexRevision(revision.sealNumber(), revision.period());
+  /** Returns the unreadable seals whose revisions are unknown. */
+  synchronized List<Long> listUnindexedSeals() {
+    return List.copyOf(endPeriodByUnindexedSeal.keySet());
+  }
+
+  /** Records all revisions of a seal whose manifest is unreadable. */
+  synchronized void indexUnreadableSeal(long sealNumber, List<ManifestId> revisions) {
+    revisions.forEach(revision -> indexRevision(sealNumber, revision.period()));
+    endPeriodByUnindexedSeal.remove(sealNumber);
   }
 
   /** Returns the readable manifests of a complete seal and of its complete corrections. */
@@ -305,6 +316,15 @@ public final class Catalog {
 
   /** Periods close in order, so an absent one between two others is of an unreadable manifest. */
   private void requireKnownPeriods(long fromPeriod, long toPeriod) throws IOException {
+    for (Map.Entry<Long, Long> seal : endPeriodByUnindexedSeal.entrySet()) {
+      if (fromPeriod < seal.getValue()) {
+        throw new IOException(
+            "any period before "
+                + seal.getValue()
+                + " may have a revision in the unreadable "
+                + ManifestId.forSeal(seal.getKey()).formatPath());
+      }
+    }
     if (unreadableManifests.isEmpty() || sealNumbersByPeriod.isEmpty()) {
       return;
     }
@@ -372,9 +392,17 @@ public final class Catalog {
     unreadableManifests.remove(id);
     if (manifest instanceof SealManifest seal) {
       registerCorrections(seal);
+      endPeriodByUnindexedSeal.remove(id.sealNumber());
+      long firstClosedPeriod =
+          seal.statements().stream()
+              .map(PublishedStatement::summary)
+              .filter(summary -> summary.revision() == 0)
+              .mapToLong(StatementSummary::period)
+              .min()
+              .orElse(Long.MAX_VALUE);
       for (long skipped = lastCompleteSeal + 1; skipped < id.sealNumber(); skipped++) {
         unreadableManifests.add(ManifestId.forSeal(skipped));
-        listCompleteCorrections(skipped, skipped).forEach(this::registerUnreadableRevision);
+        endPeriodByUnindexedSeal.put(skipped, firstClosedPeriod);
       }
       openSeals.keySet().removeIf(number -> number <= id.sealNumber());
       lastCompleteSeal = Math.max(lastCompleteSeal, id.sealNumber());

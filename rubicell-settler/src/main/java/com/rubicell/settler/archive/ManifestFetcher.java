@@ -49,28 +49,30 @@ public final class ManifestFetcher {
       sealNumber++;
     }
     fetchManifests(catalog.listUnreadableManifests());
-    try {
-      if (sources.contains(archive)) {
-        fetchRevisionsOfUnreadableSeals();
-      }
-    } catch (IOException e) {
-      LOGGER.info("cannot list the revisions of unreadable manifests: {}", e.getMessage());
+    if (sources.contains(archive)) {
+      fetchRevisionsOfUnreadableSeals();
     }
     fetchManifests(catalog.listPendingCorrections());
     return !sources.isEmpty();
   }
 
   /** A seal's directory shows its revisions, and each correction has a manifest of its own. */
-  private void fetchRevisionsOfUnreadableSeals() throws IOException {
-    for (ManifestId seal : catalog.listUnreadableManifests()) {
-      String directory = SealFiles.getPath(seal.sealNumber(), "");
-      List<ManifestId> revisions =
-          (seal.isSeal() ? archive.listNames(directory, "") : List.<String>of())
-              .stream()
-                  .flatMap(name -> ManifestId.parseStorePath(directory + name + "/file").stream())
-                  .toList();
-      revisions.forEach(catalog::registerUnreadableRevision);
-      fetchManifests(revisions);
+  private void fetchRevisionsOfUnreadableSeals() {
+    try {
+      for (long sealNumber : catalog.listUnindexedSeals()) {
+        String directory = SealFiles.getPath(sealNumber, "");
+        List<ManifestId> revisions =
+            archive.listNames(directory, "").stream()
+                .flatMap(name -> ManifestId.parseStorePath(directory + name + "/file").stream())
+                .toList();
+        // Every seal closes a period, so a directory without a revision is lost too.
+        if (!revisions.isEmpty()) {
+          catalog.indexUnreadableSeal(sealNumber, revisions);
+          fetchManifests(revisions);
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.info("cannot list the revisions of unreadable manifests: {}", e.getMessage());
     }
   }
 
@@ -80,6 +82,7 @@ public final class ManifestFetcher {
     long lastSeal = catalog.getLastCompleteSeal();
     if (lastSeal != lastAttemptSeal || !ids.equals(unavailableIds)) {
       fetchManifests(ids);
+      fetchRevisionsOfUnreadableSeals();
       unavailableIds = catalog.listUnreadableManifests();
       lastAttemptSeal = lastSeal;
     }

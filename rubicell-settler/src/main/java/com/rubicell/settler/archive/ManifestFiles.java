@@ -7,6 +7,7 @@ import com.rubicell.model.statement.StatementJson;
 import com.rubicell.protocol.Digest;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,15 @@ public final class ManifestFiles {
       FileSource source, long sealNumber, TrustFile trustFile) throws IOException {
     return readSignedManifest(source, ManifestId.forSeal(sealNumber), trustFile)
         .map(encoded -> (SealManifest) encoded.manifest());
+  }
+
+  /** Checks a seal's manifest against its own checksum, but not its signatures. */
+  public static boolean hasIntactManifest(FileSource source, long sealNumber) throws IOException {
+    try {
+      return readManifest(source, ManifestId.forSeal(sealNumber)).isPresent();
+    } catch (DamagedFileException _) {
+      return false;
+    }
   }
 
   static Optional<EncodedManifest> readSignedManifest(
@@ -103,6 +113,15 @@ public final class ManifestFiles {
             source,
             id,
             "format_version must be from 1 to " + FORMAT_VERSION + ", but was " + version));
+  }
+
+  /** Returns the number of the last seal in any of {@code sources}, or 0. */
+  public static long findLastSealNumber(List<ListableSource> sources) throws IOException {
+    long sealNumber = 0;
+    for (ListableSource source : sources) {
+      sealNumber = Math.max(sealNumber, findLastSealNumber(source));
+    }
+    return sealNumber;
   }
 
   /** Returns the number of the last seal in {@code source}, or 0. */

@@ -6,6 +6,7 @@ import com.rubicell.journal.EntryHeader;
 import com.rubicell.settler.archive.ArchiveMarker;
 import com.rubicell.settler.archive.EpochLayout;
 import com.rubicell.settler.archive.ListableSource;
+import com.rubicell.settler.archive.ManifestFiles;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,14 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The histories in a cluster's archives. An epoch after that of the configuration is either one
  * that this copy of the configuration has missed, or an abandoned restore.
  *
  * @param histories in ascending order of their epochs, from that of the configuration
+ * @param earlierHistories those of earlier epochs with seals that the next restore lacked
  */
-public record ArchivedEpochs(List<History> histories) {
+public record ArchivedEpochs(List<History> histories, List<History> earlierHistories) {
   /** The seals that the settlers of {@code epoch} continued, and have archived. */
   public record History(int epoch, EpochLayout layout, Optional<StoredSeal> lastSeal) {
     private long getLastPeriod() {
@@ -68,7 +71,34 @@ public record ArchivedEpochs(List<History> histories) {
               layout.getValue(),
               new ArchivedHistory(views, trustFile).findLastSignedSeal()));
     }
-    return new ArchivedEpochs(histories);
+    return new ArchivedEpochs(
+        histories, readEarlierHistories(histories.getFirst().layout(), archives, trustFile));
+  }
+
+  private static List<History> readEarlierHistories(
+      EpochLayout configured, List<ListableSource> archives, TrustFile trustFile)
+      throws IOException {
+    var histories = new ArrayList<History>();
+    for (int count = 0; count < configured.starts().size(); count++) {
+      var layout = new EpochLayout(configured.starts().subList(0, count));
+      List<ListableSource> views = archives.stream().map(layout::createView).toList();
+      if (ManifestFiles.findLastSealNumber(views) >= configured.starts().get(count).firstSeal()) {
+        histories.add(
+            new History(
+                Math.max(1, layout.findLastEpoch()),
+                layout,
+                new ArchivedHistory(views, trustFile).findLastSignedSeal()));
+      }
+    }
+    return histories;
+  }
+
+  /** Returns the history of an earlier epoch that has sealed a later period than all others. */
+  public Optional<History> findLongerEarlierHistory() {
+    long lastPeriod = listLatestHistories().getFirst().getLastPeriod();
+    return earlierHistories.stream()
+        .filter(history -> history.getLastPeriod() > lastPeriod)
+        .findFirst();
   }
 
   public int getLastEpoch() {
@@ -90,7 +120,7 @@ public record ArchivedEpochs(List<History> histories) {
 
   /** Returns the histories whose last seal {@code continued} lacks. */
   public List<History> listOtherHistories(ArchivedHistory continued) {
-    return histories.stream()
+    return Stream.concat(earlierHistories.stream(), histories.stream())
         .filter(history -> history.lastSeal().filter(seal -> !continued.hasSeal(seal)).isPresent())
         .toList();
   }

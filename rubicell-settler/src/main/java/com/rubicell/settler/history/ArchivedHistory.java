@@ -28,6 +28,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -42,6 +43,9 @@ public final class ArchivedHistory {
     /** Both indexes are inclusive. */
     boolean containsRange(long firstIndex, long lastIndex);
   }
+
+  /** A year has 17,520 manifests, and each may take a round trip to a bucket. */
+  private static final int MANIFEST_READER_COUNT = 32;
 
   /** Those of the latest epoch first, because two epochs may have different seals of one number. */
   private final List<ListableSource> stores;
@@ -65,10 +69,7 @@ public final class ArchivedHistory {
             .sorted(Comparator.comparingInt(ArchivedHistory::readStoreEpoch).reversed())
             .toList();
     this.trustFile = trustFile;
-    long sealNumber = 0;
-    for (ListableSource store : stores) {
-      sealNumber = Math.max(sealNumber, ManifestFiles.findLastSealNumber(store));
-    }
+    long sealNumber = ManifestFiles.findLastSealNumber(stores);
     lastManifestNumber = sealNumber;
     lastSignedSeal = readLastSignedSeal();
     for (ListableSource store : stores) {
@@ -177,8 +178,8 @@ public final class ArchivedHistory {
   /**
    * Opens each store's copies of the entries after {@link #getSignedEnd}, those of the latest epoch
    * first. A settler keeps an earlier epoch's unsigned ranges until it replays their seals again,
-   * so in each epoch the spools precede the ranges. Only copies of the latest epoch, which is at
-   * least {@code replicaEpoch}, prove how far the journal reaches.
+   * so in each epoch the spools precede the ranges. Only copies that may be of the latest epoch,
+   * which is at least {@code replicaEpoch}, prove how far the journal reaches.
    */
   public List<EntrySource> openUnsignedSources(int journalId, int replicaEpoch) {
     int latestEpoch =
@@ -190,11 +191,12 @@ public final class ArchivedHistory {
       EntrySource source = openSpool(spool);
       sourcesByEpoch
           .computeIfAbsent(spool.epoch(), _ -> new ArrayList<>())
-          .add(spool.epoch() >= latestEpoch ? source : source.withLastStoredIndex(0));
+          .add(mayBeOfEpoch(spool.epoch(), latestEpoch) ? source : source.withLastStoredIndex(0));
     }
     for (ListableSource store : stores) {
       int epoch = readStoreEpoch(store);
-      long lastIndex = epoch >= latestEpoch ? findLastUnsignedIndex(store, journalId) : 0;
+      long lastIndex =
+          mayBeOfEpoch(epoch, latestEpoch) ? findLastUnsignedIndex(store, journalId) : 0;
       sourcesByEpoch
           .computeIfAbsent(epoch, _ -> new ArrayList<>())
           .addAll(openRanges(store, journalId, lastIndex));
@@ -203,6 +205,10 @@ public final class ArchivedHistory {
         .flatMap(List::stream)
         .map(source -> source.limitToRange(getSignedEnd(journalId).index() + 1, Long.MAX_VALUE))
         .toList();
+  }
+
+  private static boolean mayBeOfEpoch(int storedEpoch, int latestEpoch) {
+    return storedEpoch >= latestEpoch || storedEpoch == SpoolEpoch.UNKNOWN;
   }
 
   /** A store without a spool, such as an archive, holds only signed seals and so ranks first. */
@@ -272,7 +278,11 @@ public final class ArchivedHistory {
                   .mapToObj(number -> StoredSeal.readSeal(store, number))
                   .flatMap(Optional::stream)
                   .limit(1))
-          .forEach(seal -> sources.add(new EntrySource(store.toString(), true, seal::findEntry)));
+          .forEach(
+              seal ->
+                  sources.add(
+                      new EntrySource(
+                          store.toString(), true, seal::findEntry, 0, seal.getHeader().index())));
     }
     return sources;
   }
@@ -285,7 +295,7 @@ public final class ArchivedHistory {
         true,
         range::readEntry,
         range.getLastProvenIndex(),
-        range.getLastIndex());
+        range.getUnconfirmedIndex());
   }
 
   /** Closes the files that the sources have read only in part. */
@@ -403,6 +413,40 @@ public final class ArchivedHistory {
       previousCuts = manifest.cutIndexes();
     }
     return missingSeals;
+  }
+
+  /** Returns the seals before the last signed one whose manifest no store has intact. */
+  public List<Long> listDamagedManifests() throws IOException {
+    List<ListableSource> localStoresFirst =
+        stores.stream()
+            .sorted(Comparator.comparing(store -> readStoreEpoch(store) == Integer.MAX_VALUE))
+            .toList();
+    try {
+      return LongStream.range(1, getSignedSealNumber())
+          .boxed()
+          .gather(
+              Gatherers.mapConcurrent(
+                  MANIFEST_READER_COUNT,
+                  number ->
+                      Optional.of(number).filter(_ -> lacksManifest(localStoresFirst, number))))
+          .flatMap(Optional::stream)
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static boolean lacksManifest(List<ListableSource> sources, long sealNumber) {
+    try {
+      for (ListableSource source : sources) {
+        if (ManifestFiles.hasIntactManifest(source, sealNumber)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static long getCutIndex(List<Long> cutIndexes, int journalId) {

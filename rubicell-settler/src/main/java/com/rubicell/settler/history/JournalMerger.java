@@ -28,7 +28,7 @@ public final class JournalMerger {
   private Digest lastHash = Digest.ZERO;
   private long commitIndex;
 
-  /** The successor of an entry in {@code knownHashByIndex} must link to that hash. */
+  /** An entry in {@code knownHashByIndex} must have that hash, and its successor link to it. */
   public JournalMerger(List<EntrySource> sources, Map<Long, Digest> knownHashByIndex) {
     this.sources = sources;
     this.knownHashByIndex = knownHashByIndex;
@@ -42,6 +42,7 @@ public final class JournalMerger {
    */
   public Optional<Entry> readEntry(long index) {
     Digest previousHash = index == lastIndex + 1 ? lastHash : knownHashByIndex.get(index - 1);
+    Digest knownHash = knownHashByIndex.get(index);
     var unconfirmedCopies = new ArrayList<Copy>();
     for (EntrySource source : sources) {
       Entry entry =
@@ -49,6 +50,7 @@ public final class JournalMerger {
               .reader()
               .apply(index)
               .filter(copy -> continuesChain(source, copy, previousHash))
+              .filter(copy -> knownHash == null || copy.header().computeHash().equals(knownHash))
               .filter(Entry::isPayloadIntact)
               // A payload that matches its header shows which entry is committed.
               .filter(

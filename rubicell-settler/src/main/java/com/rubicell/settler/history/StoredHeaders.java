@@ -2,6 +2,7 @@ package com.rubicell.settler.history;
 
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.protocol.Digest;
+import com.rubicell.verifier.store.SpoolTrailer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,10 +17,10 @@ import java.util.stream.IntStream;
 
 /**
  * A file of consecutive headers, any of which may be damaged. A header is intact if its successor
- * has its hash. Nothing in the file confirms the last one.
+ * has its hash. Only a {@link SpoolTrailer} can confirm the last one.
  */
 final class StoredHeaders {
-  static final StoredHeaders EMPTY = new StoredHeaders(List.of());
+  static final StoredHeaders EMPTY = new StoredHeaders(List.of(), Optional.empty());
 
   private static final int PAYLOAD_LENGTH_OFFSET = 44;
 
@@ -27,8 +28,10 @@ final class StoredHeaders {
   private final BitSet intactPositions = new BitSet();
   private final long firstIndex;
   private final boolean isFirstIndexConfirmed;
+  private final boolean hasTrailer;
 
-  private StoredHeaders(List<EntryHeader> decodedHeaders) {
+  private StoredHeaders(List<EntryHeader> decodedHeaders, Optional<SpoolTrailer> trailer) {
+    hasTrailer = trailer.isPresent();
     Optional<Map.Entry<Long, Long>> countOfFirstIndex =
         IntStream.range(0, decodedHeaders.size())
             .mapToObj(position -> decodedHeaders.get(position).index() - position)
@@ -37,25 +40,34 @@ final class StoredHeaders {
             .entrySet()
             .stream()
             .max(Map.Entry.comparingByValue());
-    firstIndex = countOfFirstIndex.map(Map.Entry::getKey).orElse(1L);
-    isFirstIndexConfirmed = countOfFirstIndex.map(Map.Entry::getValue).orElse(0L) > 1;
+    firstIndex =
+        trailer
+            .map(end -> end.lastIndex() - decodedHeaders.size() + 1)
+            .or(() -> countOfFirstIndex.map(Map.Entry::getKey))
+            .orElse(1L);
+    isFirstIndexConfirmed = hasTrailer || countOfFirstIndex.map(Map.Entry::getValue).orElse(0L) > 1;
     headers = new ArrayList<>(decodedHeaders);
     // A power loss leaves zeros at the end.
-    while (!headers.isEmpty()
+    while (!hasTrailer
+        && !headers.isEmpty()
         && headers.getLast().index() != getLastIndex()
-        && !(headers.size() > 1 && confirmHeader(headers.size() - 2))) {
+        && !(headers.size() > 1 && confirmHeader(headers.size() - 2, trailer))) {
       headers.removeLast();
     }
     for (int position = 0; position < headers.size(); position++) {
-      intactPositions.set(position, position == headers.size() - 1 || confirmHeader(position));
+      intactPositions.set(
+          position,
+          position < headers.size() - 1
+              ? confirmHeader(position, trailer)
+              : trailer.isEmpty()
+                  || trailer.get().lastHash().equals(headers.getLast().computeHash()));
     }
   }
 
   static StoredHeaders readHeaders(InputStream input) throws IOException {
     var headers = new ArrayList<EntryHeader>();
-    for (byte[] bytes = input.readNBytes(EntryHeader.BYTES);
-        bytes.length == EntryHeader.BYTES;
-        bytes = input.readNBytes(EntryHeader.BYTES)) {
+    byte[] bytes = input.readNBytes(EntryHeader.BYTES);
+    for (; bytes.length == EntryHeader.BYTES; bytes = input.readNBytes(EntryHeader.BYTES)) {
       // A header that decode would refuse still confirms its predecessor.
       ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
       buffer
@@ -63,11 +75,11 @@ final class StoredHeaders {
           .putInt(PAYLOAD_LENGTH_OFFSET, buffer.getInt(PAYLOAD_LENGTH_OFFSET) & Integer.MAX_VALUE);
       headers.add(EntryHeader.decode(bytes, 0));
     }
-    return new StoredHeaders(headers);
+    return new StoredHeaders(headers, SpoolTrailer.decodeTrailer(bytes));
   }
 
   /** Also repairs the successor, if only its {@code previousHash} is damaged. */
-  private boolean confirmHeader(int position) {
+  private boolean confirmHeader(int position, Optional<SpoolTrailer> trailer) {
     Digest hash = headers.get(position).computeHash();
     EntryHeader next = headers.get(position + 1);
     if (next.previousHash().equals(hash)) {
@@ -84,9 +96,11 @@ final class StoredHeaders {
             next.payloadLength(),
             next.payloadHash(),
             hash);
-    boolean isRepaired =
+    Optional<Digest> confirmedHash =
         position + 2 < headers.size()
-            && headers.get(position + 2).previousHash().equals(repaired.computeHash());
+            ? Optional.of(headers.get(position + 2).previousHash())
+            : trailer.map(SpoolTrailer::lastHash);
+    boolean isRepaired = confirmedHash.equals(Optional.of(repaired.computeHash()));
     if (isRepaired) {
       headers.set(position + 1, repaired);
     }
@@ -109,6 +123,11 @@ final class StoredHeaders {
   /** Returns the last index, if two headers agree on it. One alone may have a damaged index. */
   long getLastProvenIndex() {
     return isFirstIndexConfirmed ? getLastIndex() : 0;
+  }
+
+  /** Returns the index of a header that is taken for intact without a confirmation, or 0. */
+  long getUnconfirmedIndex() {
+    return hasTrailer ? 0 : getLastIndex();
   }
 
   boolean hasDamageBefore(long index) {

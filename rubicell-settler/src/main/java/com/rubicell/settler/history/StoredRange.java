@@ -97,6 +97,11 @@ final class StoredRange {
     return headers.getLastProvenIndex();
   }
 
+  /** See {@link StoredHeaders#getUnconfirmedIndex}. */
+  long getUnconfirmedIndex() {
+    return headers.getUnconfirmedIndex();
+  }
+
   Optional<Entry> readEntry(long index) {
     return findHeader(index).map(header -> new Entry(header, findPayload(header)));
   }

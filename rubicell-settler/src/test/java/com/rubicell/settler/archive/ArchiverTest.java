@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.attestation.TrustFile;
+import com.rubicell.verifier.bundle.SealFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -164,6 +165,24 @@ class ArchiverTest {
 
     assertFailure("0000000003.json", () -> replacement.catalog.listStatements(0, 7));
     assertEquals(List.of(), replacement.catalog.listStatements(8, 9).statements());
+  }
+
+  @Test
+  void doesNotListAnEarlierPeriodWhileTheRevisionsOfALostManifestAreUnknown() throws IOException {
+    store.completeSeal(List.of(store.writeFile("period-7/statement.json", 1)));
+    store.completeNextSeal(1);
+    store.archiveAllSeals();
+    Files.delete(resolveManifest(3));
+    Path sealDirectory = archive.rootDirectory().resolve(SealFiles.getPath(3, ""));
+    Path backup = Files.move(sealDirectory, directory.resolve("backup"));
+    var replacement = new TestStore(directory.resolve("replacement"), archive, NO_PEERS);
+
+    replacement.storage.fetcher().fetchAllManifests();
+
+    assertFailure("0000000003.json", () -> replacement.catalog.listStatements(0, 6));
+    Files.move(backup, sealDirectory);
+    replacement.storage.fetcher().fetchUnreadableManifests();
+    assertEquals(List.of(), replacement.catalog.listStatements(0, 6).statements());
   }
 
   @Test

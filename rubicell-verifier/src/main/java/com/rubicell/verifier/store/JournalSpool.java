@@ -9,6 +9,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,6 +32,7 @@ final class JournalSpool {
 
   private long cutIndex;
   private long lastIndex;
+  private byte[] trailer = new byte[0];
   private boolean hasWrittenEpoch;
   private boolean hasSkippedEntries;
 
@@ -91,7 +93,13 @@ final class JournalSpool {
           SpoolEpoch.encodeEpoch(epoch));
       hasWrittenEpoch = true;
     }
-    headers.appendBytes(entry.header().encode());
+    trailer = SpoolTrailer.encodeTrailer(entry.header());
+    headers.appendBytes(
+        ByteBuffer.allocate(EntryHeader.BYTES + trailer.length)
+            .put(entry.header().encode())
+            .put(trailer)
+            .array(),
+        EntryHeader.BYTES);
     if (entry.payload().length > 0) {
       appendPayload(entry.header().period(), entry.payload());
     }
@@ -164,6 +172,9 @@ final class JournalSpool {
   /** Makes every file start at the cut. */
   void compactFiles() throws IOException {
     headers.compactFile();
+    if (!headers.isEmpty()) {
+      headers.appendBytes(trailer, /* byteCount= */ 0);
+    }
     for (SpoolFile payloads : payloadsByPeriod.values()) {
       payloads.compactFile();
     }

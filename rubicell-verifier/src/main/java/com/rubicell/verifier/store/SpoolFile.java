@@ -1,7 +1,6 @@
 package com.rubicell.verifier.store;
 
 import static com.rubicell.verifier.store.SyncingOutputStream.MAX_UNSYNCED_BYTES;
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -33,14 +32,22 @@ final class SpoolFile {
   }
 
   void appendBytes(byte[] bytes) throws IOException {
-    Files.write(file, bytes, CREATE, APPEND);
-    // Syncs as SyncingOutputStream does, which would need an open file.
-    if (endOffset % MAX_UNSYNCED_BYTES + bytes.length >= MAX_UNSYNCED_BYTES) {
-      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+    appendBytes(bytes, bytes.length);
+  }
+
+  /**
+   * Appends the first {@code byteCount} of {@code bytes} to the queue. The others end the file
+   * until the next append, move or compaction.
+   */
+  void appendBytes(byte[] bytes, int byteCount) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE).position(endOffset)) {
+      Channels.newOutputStream(channel).write(bytes);
+      // Syncs as SyncingOutputStream does, which would need an open file.
+      if (endOffset % MAX_UNSYNCED_BYTES + byteCount >= MAX_UNSYNCED_BYTES) {
         channel.force(false);
       }
     }
-    endOffset += bytes.length;
+    endOffset += byteCount;
   }
 
   /** Returns the chunk of {@code headers} that starts {@code offset} bytes into the queue. */

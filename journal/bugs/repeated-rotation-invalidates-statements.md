@@ -1,0 +1,11 @@
+# Repeating a failed `rotate-key` invalidated published statements
+
+**Found by** a model acting as a tester.
+
+**Symptom.** The command wrote the trust file, and failed to journal the old key's end. It was repeated some seals later. The statements in between, which the old key had signed, no longer verified.
+
+**Cause.** The trust file ended the old key at a seal of which the settler had never heard, and the repetition journaled that past seal.
+
+**Fix.** The command journals first, and then writes the trust file. If the journal already ends the settler's newest key, the new key starts at that seal.
+
+**Test.** `RotateKeyCommandTest.endsTheOldKeyWhereTheJournalDoesAfterAFailedAttempt`.

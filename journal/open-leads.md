@@ -39,7 +39,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - A region that is wholly offline for over 600 s takes no samples, so `audit` may call its baseline outdated.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
 - A settler's `data` that an earlier restore left behind has an old installation time, so its peers may refuse it after the next.
-- An audit that always lags a shared witness may raise `witness`. A one-shot audit that has never verified a statement never raises `overdue`.
+- An audit that always lags a shared witness may raise `witness`.
 - `restore` and `journal history` have no timeout for a hung directory mount.
 - No test covers the calls of `confirmSeal` in `Settler` or the resubscription in `ReplaySession`; their parts have tests.
 

@@ -24,8 +24,8 @@ Such an update waits up to 30 s for an api node.
 `ClusterInitializerTest.formatsAMovedShardUnlessItIsInService`, which fails when `JournalChanges`
 finds no changes. It does not cover the command's call of that class.
 
-An initial journal whose majority moves before the first start is still not formatted. That is the expected failure
-`formatsAnInitialJournalThatMovesBeforeItsFirstStart`. It cannot be done safely. Hosts run on copies of the cluster
+An initial journal whose majority moves before the first start is still not formatted, as
+`formatsNoInitialJournalThatMovesBecauseItMayHaveRun` requires. It cannot be done safely. Hosts run on copies of the cluster
 directory, so that directory is the same whether or not the cluster has run. The former hosts are silent in both cases,
 and a remaining replica may be stopped or have an old disk. Formatting a majority of a journal that has run would start
 a second history under the same keys. Only the administrator knows, and says so by running `cluster init` again.

@@ -77,7 +77,7 @@ final class Auditor {
   private final AuditHistory history;
   private final NavigableMap<Long, AuditHistory.Period> periods;
   private final BaselineAudit baselineAudit = new BaselineAudit();
-  private final Instant startTime = Instant.now();
+  private final Instant startTime;
 
   private List<Alarm> listingAlarms = List.of();
   private Optional<Alarm> bundleFailure = Optional.empty();
@@ -88,6 +88,7 @@ final class Auditor {
     this.settings = settings;
     this.directory = directory;
     this.output = output;
+    startTime = directory.readStartTime();
     checkpoints = directory.openCheckpointStore();
     history = directory.readHistory();
     periods = history.getPeriods();

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 final class StateDirectory implements AutoCloseable {
   private static final String STATE_FILE = "state.json";
 
+  /** It is created once, and never written. */
+  private static final String LOCK_FILE = "lock";
+
   private final Path root;
   private final Path downloadDirectory;
   private final FileChannel lockChannel;
@@ -30,7 +33,8 @@ final class StateDirectory implements AutoCloseable {
     this.root = root;
     downloadDirectory = Files.createDirectories(root.resolve("unverified-bundles"));
     lockChannel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(
+            root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockChannel.tryLock() == null) {
       lockChannel.close();
       throw new IOException("another audit is using " + root);
@@ -80,6 +84,11 @@ final class StateDirectory implements AutoCloseable {
 
   void writeHistory(AuditHistory history) throws IOException {
     replaceFile(STATE_FILE, StatementJson.encodeValue(history.createSnapshot()));
+  }
+
+  /** Returns when an audit first used this directory. */
+  Instant readStartTime() throws IOException {
+    return Files.getLastModifiedTime(root.resolve(LOCK_FILE)).toInstant();
   }
 
   Optional<String> readCheckpoint() throws IOException {

@@ -9,16 +9,21 @@ import com.rubicell.model.statement.StatementPage;
 import com.rubicell.model.statement.StatementSummary;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,11 +34,7 @@ class AuditStatementsCommandTest {
   void judgesOverdueStatementsAtTheTimeOfTheListing(@TempDir Path root) throws IOException {
     var time = new AtomicReference<>(Instant.now());
     long period = time.get().getEpochSecond() / 1800;
-    Path trustFile =
-        Files.writeString(
-            root.resolve("trusted-keys.pem"),
-            "cluster: test\nthreshold: 1\nsigner: settler-0\n"
-                + SigningKey.generate(new SecureRandom()).getVerificationKey().toPem());
+    Path trustFile = writeTrustFile(root);
     var summary = new StatementSummary(period, 0, 1, "a", "", "", 1, "0", 0, 0, List.of());
     var verified =
         new AuditHistory.Period(
@@ -84,5 +85,31 @@ class AuditStatementsCommandTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void raisesOverdueIfNoRunHasVerifiedAStatement(@TempDir Path root) throws IOException {
+    var settings =
+        new Auditor.Settings(
+            writeTrustFile(root), List.of(), List.of(), Set.of(), Set.of(), Set.of(), "0", 900);
+    var alarmKinds = new ArrayList<List<Alarm.Kind>>();
+    for (int run = 0; run < 2; run++) {
+      try (var directory = new StateDirectory(root)) {
+        alarmKinds.add(
+            new Auditor(settings, directory, new PrintWriter(new StringWriter()))
+                .listAlarms(Instant.now()).stream().map(Alarm::kind).toList());
+      }
+      Files.setLastModifiedTime(
+          root.resolve("lock"), FileTime.from(Instant.now().minusSeconds(3600)));
+    }
+
+    assertEquals(List.of(List.of(), List.of(Alarm.Kind.OVERDUE)), alarmKinds);
+  }
+
+  private static Path writeTrustFile(Path root) throws IOException {
+    return Files.writeString(
+        root.resolve("trusted-keys.pem"),
+        "cluster: test\nthreshold: 1\nsigner: settler-0\n"
+            + SigningKey.generate(new SecureRandom()).getVerificationKey().toPem());
   }
 }

@@ -433,15 +433,14 @@ class StatementPublicationTest {
     CommandResult.runRubicell(
             listAuditArguments(auditState, "--from", fixture.waitForSeal(1).period()))
         .requireSuccess();
-    // A settler that is a seal behind has no result of the next seal to disagree with.
     TestCluster.waitUntil(
-        "settler-1 has stopped with the last seal",
+        "the settlers have stopped between two seals",
         () -> {
           cluster.start();
           cluster.waitUntilReady(START_TIMEOUT);
+          TestCluster.waitUntil("a seal is complete", StatementPublicationTest::isBetweenSeals);
           settlers.forEach(cluster::killNode);
-          return findLastSeal(settlers.get(1))
-              >= Math.max(findLastSeal(settlers.get(0)), findLastSeal(settlers.get(2)));
+          return isBetweenSeals();
         });
     SettlingCluster.waitForValue(
         "an overdue statement",
@@ -673,6 +672,17 @@ class StatementPublicationTest {
     mapper.writeValue(
         file.toFile(),
         document.put("sha256", Digest.compute(mapper.writeValueAsBytes(manifest)).toHex()));
+  }
+
+  /**
+   * A settler that is a seal behind has no result of the next seal to disagree with. A statement
+   * that is published but not durable makes listings fail until a majority computes it again.
+   */
+  private static boolean isBetweenSeals() throws IOException {
+    long lastSeal = findLastSeal(settlers.get(1));
+    return settlers.stream()
+        .map(cluster.getDirectory()::getDataDirectory)
+        .noneMatch(data -> Files.exists(data.resolve(SealFiles.getSealPath(lastSeal + 1))));
   }
 
   private static long findLastSeal(NodeId settler) throws IOException {

@@ -37,7 +37,8 @@ public record StoredRestriction(
   boolean isRepeatedBy(Restriction other, long timeMillis) {
     Restriction listed = restriction.withDefaultStart(startMillis);
     return (restriction.equals(other)
-            || listed.equals(startMillis <= timeMillis ? other.withDefaultStart(startMillis) : other))
+            || listed.equals(
+                startMillis <= timeMillis ? other.withDefaultStart(startMillis) : other))
         && endMillis == other.endMillis();
   }
 

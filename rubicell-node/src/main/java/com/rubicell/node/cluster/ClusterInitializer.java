@@ -240,8 +240,12 @@ public final class ClusterInitializer {
           .filter(topology -> topology.contains(node))
           .map(topology -> directory.getHostDirectory(node).resolveSibling(topology.getHost(node)))
           .ifPresent(host -> formerDirectories.add(host.resolve(node.toString())));
-      formerDirectories.addAll(directory.listHostFiles("hosts", node.toString()));
-      formerDirectories.addAll(directory.listHostFiles(FORMER_NODES_DIRECTORY, node.toString()));
+      // An api node may have been removed because its key leaked.
+      if (node.role() == NodeRole.SETTLER
+          || previous.map(topology -> topology.contains(node)).orElse(true)) {
+        formerDirectories.addAll(directory.listHostFiles("hosts", node.toString()));
+        formerDirectories.addAll(directory.listHostFiles(FORMER_NODES_DIRECTORY, node.toString()));
+      }
       signingKeys.writeKeys(node, formerDirectories);
     }
   }

@@ -20,7 +20,6 @@ import com.rubicell.security.Pem;
 import com.rubicell.settler.archive.Directories;
 import com.rubicell.settler.archive.DirectoryArchive;
 import com.rubicell.settler.signing.KeyDirectory;
-import com.rubicell.testkit.KnownIssue;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -124,6 +123,19 @@ class ClusterInitializerTest {
     KeyDirectory.readSigningKeys(cluster.getNodeDirectory(node))
         .forEach((name, key) -> files.put(name, key.toPem()));
     return files;
+  }
+
+  @Test
+  void givesAnApiNodeThatIsAddedAgainANewReceiptKey() throws IOException {
+    NodeId node = NodeId.parse("api-1");
+    moveNodes("127.0.0.2", node);
+    Map<String, String> formerFiles = readKeyFiles(node);
+    moveNodes("", node);
+
+    moveNodes("127.0.0.3", node);
+
+    assertEquals(formerFiles.keySet(), readKeyFiles(node).keySet());
+    assertNotEquals(formerFiles, readKeyFiles(node));
   }
 
   @Test
@@ -301,17 +313,17 @@ class ClusterInitializerTest {
   }
 
   @Test
-  void formatsAnInitialJournalThatMovesBeforeItsFirstStart() throws Exception {
-    NodeId[] replicas = {NodeId.parse("dispatch-1"), REPLICA};
+  void formatsNoInitialJournalThatMovesBecauseItMayHaveRun() throws Exception {
+    NodeId[] replicas = {NodeId.parse("dispatch-0"), NodeId.parse("dispatch-1"), REPLICA};
     assignHost("127.0.0.2", replicas);
 
     var changes = JournalChanges.computeChanges(cluster, OptionalInt::empty);
     List<NodeId> newNodes = ClusterInitializer.writeHostFiles(cluster, changes.unusedReplicas());
 
     assertEquals(List.of(replicas), newNodes);
-    KnownIssue.expectFailure(
-        "an initial journal whose majority moves before the first start is not formatted",
-        () -> assertTrue(newNodes.stream().map(cluster::getDataDirectory).allMatch(Files::exists)));
+    assertTrue(newNodes.stream().map(cluster::getDataDirectory).allMatch(Files::notExists));
+    assertTrue(
+        changes.warnings().getFirst().contains("'rubicell cluster init' in a new directory"));
   }
 
   @Test

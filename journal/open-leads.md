@@ -34,9 +34,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Settlement and restore
 
-- An offline battery's own use expires 8 s before a period's end, while that period's offline entry keeps it. Under an instruction, those seconds may be miscounted.
-- During a reserve hold, the offline list and the baseline of a region that was never idle use the own use from before the hold.
-- A region that is wholly offline for over 600 s takes no samples, so `audit` may call its baseline outdated.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
 - A settler's `data` that an earlier restore left behind has an old installation time, so its peers may refuse it after the next.
 - An audit that always lags a shared witness may raise `witness`.

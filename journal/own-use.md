@@ -84,9 +84,25 @@ No timeout is right for both causes. A battery that has lost its link and one th
 | Drop it everywhere | All is right | The output is too high by it, and its late readings are paid as delivery. A payee could cause that |
 | Drop it from the loop only | The output is right, and settlement charges or pays the difference | The output is too high, and settled as such |
 
-The first row is kept, because it keeps the baseline and the delivery on the same batteries. Settlement lists at most a tenth of a region as offline, so beyond that the pay is wrong too. For a switched-off battery, the level is held worse than in the last release.
- `shortfall_w` no longer counts an offline home, so the operator sees the doubt. `OwnUseExpirer` drops the value
-at a period's end once the operator has excluded that battery, or after 12 hours offline, so that dead batteries do not accumulate. A link outage of over 12 hours then has the second row's error.
+The first row is kept, because it keeps the baseline and the delivery on the same batteries. For a switched-off battery, the level is therefore held worse than in the last release. That is a limit:
+until the battery returns, the cluster's inputs are the same in both columns, and the right outputs differ. `shortfall_w` does not count an offline home, so the operator sees the doubt.
+
+The value expires at a period's start once the operator has excluded that battery, or after 12 hours offline, so that dead batteries do not accumulate. A link outage of over 12 hours then has the second row's error.
+
+| How it expires | Result |
+|---|---|
+| The leader counts the hours, and drops the value 8 s before the period | Built first. Each election restarted the count, and for 8 s the baseline lacked a value that the offline list had |
+| At once on an exclusion | Not built. The period's offline list has one value for each battery, so an exact import would be charged for it until the period's end |
+| **The period of expiry is journaled in advance** | Chosen. The baseline and the list of any period follow from replicated state, whenever the value is then removed, and under any leader |
+
+## Instructions without a pause
+
+Such a region keeps its measurement, although its released batteries have newer values. Two ways to follow them were designed, and neither was built.
+
+| Option | Why not |
+|---|---|
+| Add each change of a stored value | An audit has no readings for the batteries that are held again, so it would have to accept any baseline of such a region |
+| Add the changes of the batteries that are released now | It needs each battery's value at the measurement, follows only the released share, and a revision from late readings would remove it again |
 
 ## Wrong guesses
 
@@ -100,6 +116,6 @@ and a re-split at each return. `OwnUseTest.offsetsTheBatteriesOfALostGatewayUnde
 
 These are avoidable too, and open:
 
-- The 12 hours are counted in the leader's memory, and restart at each election. An exclusion acts only at the period's end, and the last 8 s of that period still assume the dropped value.
-- `unresponsive_w` lacks an inverter that is stuck within an eighth of its setpoint, or has changed gateway since.
+- An exclusion acts only at the period's end.
+- `unresponsive_w` lacks an inverter that has changed gateway since it became stuck, because its output is by then its journaled own use.
 - A battery with a long dead time and a coarse meter that reconnects before its first step can still become `not_delivering` after 22 s. That was read, and not run.

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
@@ -18,10 +19,12 @@ import com.rubicell.model.dispatch.RefusalReason;
 import com.rubicell.model.dispatch.RegionSplit;
 import com.rubicell.model.dispatch.Restriction;
 import com.rubicell.model.dispatch.RestrictionAddition;
+import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -276,6 +279,58 @@ class HomeBaselineTest {
     assertEquals(List.of(3_000L, 2_000L), fetchMeasuredWatts(0));
   }
 
+  /** Settlers revise a measurement only from the late readings of the seconds that it names. */
+  @Test
+  void keepsMeasuringARegionThatIsWhollyOffline() {
+    connectHomes(1_000, 0);
+    IntStream.range(0, 4).forEach(index -> cluster.disconnectBattery("north-" + index));
+    cluster.runForMillis(700_000);
+
+    var measurement =
+        cluster
+            .runQuery(new DispatchRequest.ListMarketValues("north", 0, 1), MarketValues.class)
+            .periods()
+            .getFirst()
+            .measuredBaseline()
+            .orElseThrow();
+    assertEquals(4_000, measurement.watts());
+    assertEquals(cluster.simulation.getTimeMillis() / 1000.0, (double) measurement.endSecond(), 5);
+  }
+
+  /** The level comes to equal the homes' use, so some batteries are released. */
+  @Test
+  void followsTheReleasedHomesOfARegionThatIsInstructedWithoutAPause() {
+    List<TestInverter> inverters = connectHomes(1_000, 0);
+    fixture.dispatchNow("hold", 900, 8_000, "north");
+    inverters.subList(0, 4).forEach(inverter -> inverter.homeWatts = 2_000);
+    cluster.runForMillis(700_000);
+
+    long watts = fetchMeasuredWatts(0).getFirst();
+    KnownIssue.expectFailure(
+        "a region that is instructed without a pause keeps its measurement",
+        () -> assertTrue(watts > 4_000, watts + " W"));
+  }
+
+  @Test
+  void holdsALevelAfterBatteriesAtTheirReserveHaveMovedAway() {
+    List<TestInverter> inverters = connectHomes(1_000, 0);
+    addReserve("north-0", "north-1");
+    cluster.runForMillis(400_000);
+    fixture.dispatchNow("hold", 4 * PERIOD_SECONDS, 100, "north");
+    cluster.importRows(
+        DispatchFixture.createRows("north", 2).stream()
+            .map(row -> new FleetImportPart.Row(row.batteryId(), "south", row.rating()))
+            .toList(),
+        true);
+    long periodMillis = 1000L * PERIOD_SECONDS;
+    cluster.runForMillis(periodMillis + 3_000 - cluster.simulation.getTimeMillis() % periodMillis);
+    for (int second = 0; second < 60; second++) {
+      int northWatts = inverters.get(2).outputWatts + inverters.get(3).outputWatts;
+      assertEquals(100, northWatts, "second " + second);
+      cluster.runForMillis(1_000);
+    }
+  }
+
   /**
    * Returns the measured baselines of north and south. A {@code period} of 0 is the current one.
    */
@@ -287,12 +342,12 @@ class HomeBaselineTest {
         .toList();
   }
 
-  private void addReserve(String batteryId) {
+  private void addReserve(String... batteryIds) {
     var reserve =
         new Restriction(
             "storm",
             "",
-            List.of(batteryId),
+            List.of(batteryIds),
             Optional.empty(),
             fixture.originMillis + 1000L * HOUR,
             Optional.empty(),

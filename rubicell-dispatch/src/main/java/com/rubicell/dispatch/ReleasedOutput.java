@@ -1,6 +1,7 @@
 package com.rubicell.dispatch;
 
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
+import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.dispatch.market.OutputSource;
 import com.rubicell.dispatch.restriction.ReserveHolder;
 import com.rubicell.dispatch.schedule.Schedule;
@@ -26,7 +27,9 @@ final class ReleasedOutput implements OutputSource {
 
   @Override
   public OptionalLong findReleasedWatts(int regionIndex) {
+    Region region = state.getFleet().getRegion(regionIndex);
     return delivery.countReportingBatteries(regionIndex) == 0
+            && (region.getOwnUse().countKnown() == 0 || !region.copyConnectedOffsets().isEmpty())
         ? OptionalLong.empty()
         : delivery.findReleasedWatts(regionIndex);
   }

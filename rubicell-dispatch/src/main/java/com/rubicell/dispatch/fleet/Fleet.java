@@ -78,7 +78,8 @@ public final class Fleet {
       @Since(3) boolean isBatching,
       @Since(6) ZoneTable.Snapshot zones,
       @Since(6) List<String> householdPages,
-      @Since(7) List<OwnUseTable.Snapshot> ownUseByRegion) {
+      @Since(7) List<OwnUseTable.Snapshot> ownUseByRegion,
+      @Since(7) List<OwnUseEntry.Expiry> ownUseExpiries) {
     public static final Snapshot EMPTY =
         new Snapshot(
             List.of(),
@@ -91,6 +92,7 @@ public final class Fleet {
             List.of(),
             false,
             ZoneTable.Snapshot.EMPTY,
+            List.of(),
             List.of(),
             List.of());
   }
@@ -123,6 +125,7 @@ public final class Fleet {
     for (int i = 0; i < snapshot.ownUseByRegion().size(); i++) {
       getRegion(i).getOwnUse().restoreSnapshot(snapshot.ownUseByRegion().get(i));
     }
+    applyOwnUse(new OwnUseEntry(List.of(), snapshot.ownUseExpiries()));
   }
 
   public Snapshot captureSnapshot() {
@@ -142,11 +145,16 @@ public final class Fleet {
         isBatching,
         zones.captureSnapshot(),
         households.captureSnapshot(),
-        regions.stream().map(region -> region.getOwnUse().captureSnapshot()).toList());
+        regions.stream().map(region -> region.getOwnUse().captureSnapshot()).toList(),
+        IntStream.range(0, regions.size())
+            .mapToObj(index -> getRegion(index).getExpiries().listExpiries(index))
+            .flatMap(List::stream)
+            .toList());
   }
 
   public void applyOwnUse(OwnUseEntry entry) {
     entry.regions().forEach(changes -> getRegion(changes.regionIndex()).applyOwnUse(changes));
+    entry.expiries().forEach(expiry -> getRegion(expiry.regionIndex()).applyExpiry(expiry));
   }
 
   public void applyPowerLimits(List<RegionAvailability> changes) {
@@ -478,11 +486,13 @@ public final class Fleet {
         Region source = getRegion(battery.regionIndex());
         int offset = getRegion(regionIndex).getOffsetCount();
         int ownUseValue = source.getOwnUse().getValue(battery.regionOffset());
+        long expiryPeriod = source.getExpiries().getPeriod(battery.regionOffset());
         source.vacateOffset(battery.regionOffset());
         zoneMembers.setZone(battery.regionIndex(), battery.regionOffset(), 0);
         putBattery(index, battery.withPosition(regionIndex, offset, entryIndex));
         getRegion(regionIndex).copyAvailability(offset, source, battery.regionOffset());
         getRegion(regionIndex).getOwnUse().setValue(offset, ownUseValue);
+        getRegion(regionIndex).getExpiries().setPeriod(offset, expiryPeriod);
         departedIndexes.add(index);
       }
     }

@@ -25,6 +25,7 @@ public final class Region {
 
   private final BatteryClasses classes = new BatteryClasses();
   private final OwnUseTable ownUse = new OwnUseTable();
+  private final OwnUseExpiries expiries = new OwnUseExpiries();
 
   /** The offsets whose state is neither offline nor slow link. */
   private final BitSet reachableOffsets = new BitSet();
@@ -162,6 +163,7 @@ public final class Region {
     excludedOffsets.clear(offset);
     classes.removeFromService(offset);
     ownUse.setValue(offset, OwnUseTable.UNKNOWN);
+    expiries.setPeriod(offset, OwnUseExpiries.NEVER);
     changeCount++;
   }
 
@@ -176,14 +178,32 @@ public final class Region {
     return ownUse;
   }
 
-  /** Skips a battery that has left, or got a known value, since its gateway's report. */
+  public OwnUseExpiries getExpiries() {
+    return expiries;
+  }
+
+  /** Skips a battery that has left, returned or been measured since the value was decided. */
   void applyOwnUse(OwnUseEntry.Region changes) {
     int[] offsets = IntColumn.decode(changes.offsets());
     int[] watts = IntColumn.decode(changes.watts());
     for (int row = 0; row < offsets.length; row++) {
-      if (!vacatedOffsets.get(offsets[row])
-          && !(watts[row] == OwnUseTable.NO_OUTPUT && ownUse.isKnown(offsets[row]))) {
-        ownUse.setValue(offsets[row], watts[row]);
+      int offset = offsets[row];
+      boolean isOutdated =
+          watts[row] == OwnUseTable.UNKNOWN
+              ? !expiries.hasExpiry(offset)
+              : watts[row] == OwnUseTable.NO_OUTPUT && ownUse.isKnown(offset);
+      if (!vacatedOffsets.get(offset) && !isOutdated) {
+        ownUse.setValue(offset, watts[row]);
+        expiries.setPeriod(offset, OwnUseExpiries.NEVER);
+      }
+    }
+  }
+
+  /** Skips a battery that has left or returned since the leader created the entry. */
+  void applyExpiry(OwnUseEntry.Expiry expiry) {
+    for (int offset : expiry.offsets()) {
+      if (ownUse.isKnown(offset) && states[offset] == RegionAvailability.OFFLINE) {
+        expiries.setPeriod(offset, expiry.period());
       }
     }
   }
@@ -362,6 +382,9 @@ public final class Region {
     stateCounts[getCategory(offset)]--;
     if (newLimits != limits[offset]) {
       limitedOffsets.set(offset, newLimits != PowerLimits.NONE);
+    }
+    if (state != RegionAvailability.OFFLINE) {
+      expiries.setPeriod(offset, OwnUseExpiries.NEVER);
     }
     states[offset] = state;
     limits[offset] = newLimits;

@@ -115,7 +115,9 @@ final class BaselineMeter {
     if (countBatteries(region) + transfer.batteryCount() == 0) {
       return relative.map(measurement -> withWatts(measurement, 0));
     }
-    long addedWatts = region.getOwnUse().getTransferredWatts() + transfer.watts();
+    OwnUseTable ownUse = region.getOwnUse();
+    long expiredWatts = ownUse.estimateWatts(region.getExpiries().selectExpiredOffsets(period), 0);
+    long addedWatts = ownUse.getTransferredWatts() + transfer.watts() - expiredWatts;
     return relative
         .map(measurement -> withWatts(measurement, measurement.watts() + addedWatts))
         .or(ledger.getRegion(regionIndex)::findLastMeasurement);
@@ -223,6 +225,9 @@ final class BaselineMeter {
     Region region = fleet.getRegion(regionIndex);
     if (span.estimate.isEmpty() && hasKnownOwnUse(region)) {
       long second = toSampledSecond(timeMillis);
+      OwnUseTable ownUse = region.getOwnUse();
+      long heldWatts =
+          ownUse.estimateWatts(source.findReserveHeldOffsets(regionIndex, timeMillis), 0);
       span.estimate =
           Optional.of(
               withWatts(
@@ -230,7 +235,7 @@ final class BaselineMeter {
                       .getRegion(regionIndex)
                       .findLastMeasurement()
                       .orElse(new Measurement(regionIndex, 0, second, second + 1)),
-                  region.getOwnUse().sumWatts() - region.getOwnUse().getTransferredWatts()));
+                  ownUse.sumWatts() - heldWatts - ownUse.getTransferredWatts()));
     }
     return span.estimate;
   }

@@ -90,6 +90,7 @@ public final class OfflineLister {
         ledger.hasOwnUseRule(period)
             ? batteryCount
             : batteryCount / OfflineBatteries.BATTERIES_PER_OFFLINE_BATTERY;
+    BitSet expiredOffsets = region.getExpiries().selectExpiredOffsets(period);
     long endSecond = ledger.getPeriodStart(period + 1).getEpochSecond();
     int readCount = 0;
     for (int offset = skippedOffsets.nextClearBit(0);
@@ -103,7 +104,7 @@ public final class OfflineLister {
         if (fleet.getBattery(batteryIndex).enrolledFromSecond() < endSecond) {
           list.batteryIndexes.set(batteryIndex);
           batteryIndexes.add(batteryIndex);
-          ownUseWatts.add(region.getOwnUse().getWatts(offset));
+          ownUseWatts.add(expiredOffsets.get(offset) ? 0 : region.getOwnUse().getWatts(offset));
           remainingCount--;
         }
       }

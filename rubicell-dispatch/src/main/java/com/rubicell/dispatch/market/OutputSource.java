@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 public interface OutputSource {
   /**
    * Returns the output without setpoints, with the stored own use of each battery that does not
-   * report. It is empty if none reports.
+   * report. It is empty if none reports, unless all are offline and some have such a value.
    */
   OptionalLong findReleasedWatts(int regionIndex);
 

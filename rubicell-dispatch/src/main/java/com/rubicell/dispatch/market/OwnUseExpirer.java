@@ -5,38 +5,37 @@ import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.fleet.Region;
 import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.model.dispatch.RegionAvailability;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Makes the own use of an offline battery unknown once that battery is taken to be switched off: if
- * it is excluded, or has been offline for long. It does so shortly before {@link OfflineLister}
- * lists a period, so that the baseline and that list change together. See journal/own-use.md.
+ * Journals the period from which an offline battery is taken to be switched off: the next one if it
+ * is excluded, and otherwise a much later one. The baseline and {@link OfflineLister} both drop its
+ * own use from that period on. Once it has begun, this class makes the value unknown. See
+ * journal/own-use.md.
  */
 public final class OwnUseExpirer {
 
   /** A battery that has only lost its link must stay in the baseline until its readings arrive. */
   static final long MAX_OFFLINE_MILLIS = 12 * 3_600_000L;
 
+  /** The fleet is read this long before each period, and at its start. */
   private static final long LEAD_MILLIS = 8_000;
 
-  /** No further region is started once one call has read this many offline batteries. */
-  private static final int BATTERIES_PER_CALL = 5_000;
+  /** An expiry must be applied before {@link OfflineLister} lists its period. */
+  private static final long MIN_NOTICE_MILLIS = 5_000;
 
   private final Fleet fleet;
   private final MarketLedger ledger;
-
-  /** By region index and offset, when this leader first found a battery offline. */
-  private final List<Int2LongMap> offlineMillisByRegion = new ArrayList<>();
-
-  private long period;
-  private int nextRegionIndex;
+  private long passPeriod = -1;
+  private long passLeadPeriod;
+  private int regionIndex = Integer.MAX_VALUE;
+  private int nextOffset;
+  private int remainingCount;
 
   public OwnUseExpirer(Fleet fleet, MarketLedger ledger) {
     this.fleet = fleet;
@@ -45,55 +44,72 @@ public final class OwnUseExpirer {
 
   /** Returns the next entry that is due at {@code timeMillis}. The caller appends it. */
   public Optional<OwnUseEntry> takeNextEntry(long timeMillis) {
-    long nextPeriod = ledger.getPeriod(timeMillis + LEAD_MILLIS);
-    if (nextPeriod == ledger.getPeriod(timeMillis)) {
-      return Optional.empty();
+    long period = ledger.getPeriod(timeMillis);
+    long leadPeriod = ledger.getPeriod(timeMillis + LEAD_MILLIS);
+    if (regionIndex >= fleet.getRegionCount()
+        && (period != passPeriod || leadPeriod != passLeadPeriod)) {
+      passPeriod = period;
+      passLeadPeriod = leadPeriod;
+      regionIndex = 0;
     }
-    if (nextPeriod != period) {
-      period = nextPeriod;
-      nextRegionIndex = 0;
-    }
-    for (int readCount = 0;
-        nextRegionIndex < fleet.getRegionCount() && readCount < BATTERIES_PER_CALL; ) {
-      int regionIndex = nextRegionIndex++;
-      int[] offsets = listExpiredOffsets(regionIndex, timeMillis);
-      if (offsets.length > 0) {
-        int[] values = new int[offsets.length];
-        Arrays.fill(values, OwnUseTable.UNKNOWN);
-        return Optional.of(
-            new OwnUseEntry(
-                List.of(
-                    OwnUseEntry.Region.encodeRows(regionIndex, offsets, values, offsets.length))));
+    remainingCount = OwnUseEntry.MAX_BATTERY_COUNT;
+    while (regionIndex < fleet.getRegionCount() && remainingCount > 0) {
+      OwnUseEntry entry = readNextOffsets(timeMillis);
+      if (!entry.regions().isEmpty() || !entry.expiries().isEmpty()) {
+        return Optional.of(entry);
       }
-      readCount += offlineMillisByRegion.get(regionIndex).size();
     }
     return Optional.empty();
   }
 
-  /** Those beyond one entry's limit wait for the next period. */
-  private int[] listExpiredOffsets(int regionIndex, long timeMillis) {
-    while (offlineMillisByRegion.size() <= regionIndex) {
-      offlineMillisByRegion.add(new Int2LongOpenHashMap());
-    }
+  /** Reads the offline batteries of one region, or the next {@link #remainingCount} of them. */
+  private OwnUseEntry readNextOffsets(long timeMillis) {
     Region region = fleet.getRegion(regionIndex);
-    Int2LongMap earlierMillis = offlineMillisByRegion.set(regionIndex, new Int2LongOpenHashMap());
-    var expiredOffsets = new IntArrayList();
-    var offsets = new BitSet();
-    offsets.set(0, region.getOffsetCount());
-    offsets.andNot(region.getReachableOffsets());
-    var offsetsInService = (BitSet) offsets.clone();
+    long firstPeriod = ledger.getPeriod(timeMillis + MIN_NOTICE_MILLIS) + 1;
+    BitSet expiredOffsets = region.getExpiries().selectExpiredOffsets(ledger.getPeriod(timeMillis));
+    BitSet expiringOffsets = region.getExpiries().selectExpiredOffsets(firstPeriod);
+    var offsetsInService = new BitSet();
+    offsetsInService.set(0, region.getOffsetCount());
     region.removeOffsetsOutOfService(offsetsInService);
-    for (int offset = offsets.nextSetBit(0); offset >= 0; offset = offsets.nextSetBit(offset + 1)) {
-      if (region.getStates()[offset] == RegionAvailability.OFFLINE
-          && region.getOwnUse().isKnown(offset)) {
-        long offlineMillis = earlierMillis.getOrDefault(offset, timeMillis);
-        offlineMillisByRegion.get(regionIndex).put(offset, offlineMillis);
-        if ((!offsetsInService.get(offset) || timeMillis - offlineMillis >= MAX_OFFLINE_MILLIS)
-            && expiredOffsets.size() < OwnUseEntry.MAX_BATTERY_COUNT) {
-          expiredOffsets.add(offset);
-        }
+    var removals = new IntArrayList();
+    var exclusions = new IntArrayList();
+    var outages = new IntArrayList();
+    BitSet reachableOffsets = region.getReachableOffsets();
+    int offset = reachableOffsets.nextClearBit(nextOffset);
+    for (;
+        offset < region.getOffsetCount() && remainingCount > 0;
+        offset = reachableOffsets.nextClearBit(offset + 1), remainingCount--) {
+      if (region.getStates()[offset] != RegionAvailability.OFFLINE
+          || !region.getOwnUse().isKnown(offset)) {
+        continue;
+      }
+      if (expiredOffsets.get(offset)) {
+        removals.add(offset);
+      } else if (!offsetsInService.get(offset) && !expiringOffsets.get(offset)) {
+        exclusions.add(offset);
+      } else if (!region.getExpiries().hasExpiry(offset)) {
+        outages.add(offset);
       }
     }
-    return expiredOffsets.toIntArray();
+    long outagePeriod = ledger.getPeriod(timeMillis + MAX_OFFLINE_MILLIS) + 1;
+    var entry =
+        new OwnUseEntry(
+            createRemovals(removals.toIntArray()),
+            Stream.of(
+                    new OwnUseEntry.Expiry(regionIndex, firstPeriod, exclusions.toIntArray()),
+                    new OwnUseEntry.Expiry(regionIndex, outagePeriod, outages.toIntArray()))
+                .filter(expiry -> expiry.offsets().length > 0)
+                .toList());
+    nextOffset = offset < region.getOffsetCount() ? offset : 0;
+    regionIndex += offset < region.getOffsetCount() ? 0 : 1;
+    return entry;
+  }
+
+  private List<OwnUseEntry.Region> createRemovals(int[] offsets) {
+    int[] values = new int[offsets.length];
+    Arrays.fill(values, OwnUseTable.UNKNOWN);
+    return offsets.length == 0
+        ? List.of()
+        : List.of(OwnUseEntry.Region.encodeRows(regionIndex, offsets, values, offsets.length));
   }
 }

@@ -10,7 +10,7 @@ import java.util.Map;
 /**
  * Sums the batteries and the own use that journaled moves and retirements will bring to each region
  * or take from it. A region is read again only after its enrolment, or the set of batteries that
- * are held at their reserve, has changed. Those transfer 0 W.
+ * are held at their reserve or whose own use expires, has changed. Those transfer 0 W.
  */
 final class PlannedTransfers {
   private final Fleet fleet;
@@ -30,7 +30,7 @@ final class PlannedTransfers {
 
   /** A destination can be {@link Battery#NO_REGION}. */
   private record Departures(
-      long enrolmentVersion, BitSet heldOffsets, Map<Integer, Transfer> byDestination) {}
+      long enrolmentVersion, BitSet zeroOffsets, Map<Integer, Transfer> byDestination) {}
 
   PlannedTransfers(Fleet fleet, OutputSource source) {
     this.fleet = fleet;
@@ -55,18 +55,19 @@ final class PlannedTransfers {
     Region region = fleet.getRegion(regionIndex);
     Departures previous =
         departuresBySource.getOrDefault(regionIndex, new Departures(-1, new BitSet(), Map.of()));
-    BitSet heldOffsets =
-        region.hasPlannedTransfer()
-            ? source.findReserveHeldOffsets(regionIndex, timeMillis)
-            : new BitSet();
+    var zeroOffsets = new BitSet();
+    if (region.hasPlannedTransfer()) {
+      zeroOffsets.or(source.findReserveHeldOffsets(regionIndex, timeMillis));
+      zeroOffsets.or(region.getExpiries().selectExpiredOffsets(fleet.findTransferPeriod().orElse(0)));
+    }
     if (previous.enrolmentVersion() == region.getEnrolmentVersion()
-        && previous.heldOffsets().equals(heldOffsets)) {
+        && previous.zeroOffsets().equals(zeroOffsets)) {
       return;
     }
     Map<Integer, Transfer> departures =
-        region.hasPlannedTransfer() ? sumDepartures(regionIndex, heldOffsets) : Map.of();
+        region.hasPlannedTransfer() ? sumDepartures(regionIndex, zeroOffsets) : Map.of();
     departuresBySource.put(
-        regionIndex, new Departures(region.getEnrolmentVersion(), heldOffsets, departures));
+        regionIndex, new Departures(region.getEnrolmentVersion(), zeroOffsets, departures));
     if (!departures.equals(previous.byDestination())) {
       addDepartures(regionIndex, previous.byDestination(), -1);
       addDepartures(regionIndex, departures, 1);
@@ -74,7 +75,7 @@ final class PlannedTransfers {
     }
   }
 
-  private Map<Integer, Transfer> sumDepartures(int regionIndex, BitSet heldOffsets) {
+  private Map<Integer, Transfer> sumDepartures(int regionIndex, BitSet zeroOffsets) {
     Region region = fleet.getRegion(regionIndex);
     Map<Integer, Transfer> departures = new HashMap<>();
     BitSet vacatedOffsets = region.getVacatedOffsets();
@@ -84,7 +85,7 @@ final class PlannedTransfers {
       int destination =
           fleet.getBattery(fleet.getBatteryIndex(regionIndex, offset)).plannedRegionIndex();
       if (destination != regionIndex) {
-        int watts = heldOffsets.get(offset) ? 0 : region.getOwnUse().getWatts(offset);
+        int watts = zeroOffsets.get(offset) ? 0 : region.getOwnUse().getWatts(offset);
         addTransfer(departures, destination, new Transfer(1, watts), 1);
       }
     }

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 /** Telemetry and instructions of region 0, which a test sets. No other region reports. */
 final class FixedOutput implements OutputSource {
   final List<Span> spans = new ArrayList<>();
+  final BitSet reserveHeldOffsets = new BitSet();
   OptionalLong releasedWatts = OptionalLong.empty();
 
   @Override
@@ -18,7 +19,7 @@ final class FixedOutput implements OutputSource {
 
   @Override
   public BitSet findReserveHeldOffsets(int regionIndex, long timeMillis) {
-    return new BitSet();
+    return regionIndex == 0 ? reserveHeldOffsets : new BitSet();
   }
 
   @Override

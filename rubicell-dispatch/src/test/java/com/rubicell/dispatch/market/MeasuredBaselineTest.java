@@ -3,6 +3,7 @@ package com.rubicell.dispatch.market;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.fleet.Fleet;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.request.MarketImport;
 import com.rubicell.model.dispatch.Baseline;
 import com.rubicell.model.dispatch.BatteryMove;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The baselines that a leader journals for region 0, with periods of 100 s. */
 class MeasuredBaselineTest {
@@ -154,6 +156,42 @@ class MeasuredBaselineTest {
     leader = electLeader();
     runFor(100, 0);
     assertEquals(List.of(expectedWatts, expectedWatts), List.of(getWatts(1), getWatts(2)));
+  }
+
+  /** The first battery also leaves, if {@code isMoved}, and must not be subtracted twice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsAnExpiredOwnUseFromTheStartOfItsPeriod(boolean isMoved) {
+    measureOwnUse(0, 6, 100);
+    runFor(20, 610);
+    acceptInstruction(250);
+    if (isMoved) {
+      fleet.planMove(new BatteryMove("test", 1, List.of(), new int[] {0}, new int[] {1}));
+    }
+    runFor(72, 0);
+    fleet.applyOwnUse(
+        new OwnUseEntry(List.of(), List.of(new OwnUseEntry.Expiry(0, 1, new int[] {0, 1}))));
+    runFor(8, 0);
+    assertEquals(List.of(610L, 410L), List.of(getWatts(0), getWatts(1)));
+
+    var _ = fleet.applyDueChanges(1, 5, _ -> new BitSet());
+    leader = electLeader();
+    runFor(2, 0);
+    assertEquals(410, getWatts(1));
+    assertEquals(0, leader.findMeasurement(1, 1, timeMillis).orElseThrow().watts());
+    measureOwnUse(0, 2, OwnUseTable.UNKNOWN);
+    runFor(100, 0);
+    assertEquals(List.of(410L, 410L), List.of(getWatts(1), getWatts(2)));
+  }
+
+  @Test
+  void countsABatteryAtItsReserveAsZeroInARegionThatHasNoSamples() {
+    measureOwnUse(0, 6, 100);
+    output.reserveHeldOffsets.set(0, 2);
+    output.releasedWatts = OptionalLong.empty();
+    acceptInstruction(10);
+
+    assertEquals(400, getWatts(0));
   }
 
   @Test

@@ -6,13 +6,20 @@ import java.util.List;
 
 /**
  * Gives each listed battery its own use: the output that was last measured while it followed no
- * setpoint.
+ * setpoint. It also says from which period that of an offline battery no longer counts.
  */
 @Since(7)
-public record OwnUseEntry(List<Region> regions) implements DispatchEntry {
+public record OwnUseEntry(List<Region> regions, List<Expiry> expiries) implements DispatchEntry {
 
   /** The most batteries that a leader lists. It bounds an entry to about 40 KB. */
   public static final int MAX_BATTERY_COUNT = 5_000;
+
+  public OwnUseEntry(List<Region> regions) {
+    this(regions, List.of());
+  }
+
+  /** The own use at {@code offsets} counts as 0 W from {@code period} on, if they stay offline. */
+  public record Expiry(int regionIndex, long period, int[] offsets) {}
 
   /** Two {@link IntColumn}s of equal length: ascending region offsets, and their own use. */
   public record Region(int regionIndex, byte[] offsets, byte[] watts) {

@@ -165,7 +165,8 @@ final class DispatchGapEditor {
       case PowerLimitEntry(var regions) -> new PowerLimitEntry(selectCertainOffsets(regions));
       // Its powers are relative to own use, some of which may be lost.
       case IdleOutput _ -> new IdleOutput(List.of());
-      case OwnUseEntry(var regions) ->
+      // The leader journals the expiries again.
+      case OwnUseEntry(var regions, _) ->
           new OwnUseEntry(
               regions.stream()
                   .filter(region -> region.regionIndex() < regionSizesBeforeGap.length)

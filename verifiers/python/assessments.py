@@ -122,7 +122,7 @@ def find_offline_batteries(registry: Registry, market: Market) -> dict[int, Offl
     return offline
 
 
-def _compute_peak_joules(battery: Battery, start_s: int, end_s: int) -> dict[int, int]:
+def compute_peak_joules(battery: Battery, start_s: int, end_s: int) -> dict[int, int]:
     """Return 110% of the greatest rating in the Unix seconds [start_s, end_s), by direction."""
     seconds = [start_s, *(from_s for from_s, _ in battery.rating_changes if start_s < from_s < end_s)]
     charge_w, discharge_w = (max(values) for values in zip(*map(battery.get_rating, seconds)))
@@ -140,7 +140,7 @@ def compute_deliveries(
     start_s = registry.period * registry.genesis.period_seconds
     end_s = start_s + registry.genesis.period_seconds
     enrolled = [
-        (index, battery, _compute_peak_joules(battery, start_s, end_s))
+        (index, battery, compute_peak_joules(battery, start_s, end_s))
         for index in battery_indexes
         if (battery := registry.batteries[index]).is_enrolled(end_s - 1)
     ]

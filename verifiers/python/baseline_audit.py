@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal
 
-from assessments import find_offline_batteries
+from assessments import compute_peak_joules, find_offline_batteries
 from bundle import Bundle
 from columns import decode_readings
 from encoding import JsonObject, format_decimals
@@ -41,14 +41,14 @@ class _Claim:
     def compared_seconds(self) -> range:
         return range(self.measurement.start_s - 2, self.measurement.end_s + 2)
 
-    def compare_energies(self) -> None:
+    def compare_energies(self, extra_w: int = 0) -> None:
         allowed_w, total_count, expected = [], 0, len(self.batteries)
         for energies in self.energies.values():
             values = (self.own_use_w | energies).values()
             total_count += len(values)
             if values and 2 * len(values) >= expected:
                 margin = sum(abs(value) for value in values) * (20 * expected - 19 * len(values)) // (20 * len(values))
-                allowed_w += [sum(values) - margin, sum(values) + margin]
+                allowed_w += [sum(values) - margin - extra_w, sum(values) + margin + extra_w]
         if not allowed_w:
             self.verdict = "unchecked"
         else:
@@ -106,6 +106,14 @@ def _add_readings(replay: Replay, claims: list[tuple[_Claim, set[int]]], is_time
                 claim.energies[inputs.start_s + second].setdefault(battery_index, value)
 
 
+def _visit_readings(bundle: Bundle, replay: Replay, visitor: Callable[[Entry], None]) -> None:
+    for number in sorted({item.seal_number for item in replay.ranges}):
+        seal = bundle.read_seal(number)
+        for journal, headers in enumerate(bundle.read_ranges(seal)):
+            if journal != DISPATCH_JOURNAL:
+                bundle.visit_entries(seal, headers, replay.period, visitor)
+
+
 def _compare_claims(
     claims: list[_Claim], period_seconds: int, find_source: Callable[[int], Source | None], is_timely: bool
 ) -> None:
@@ -128,14 +136,27 @@ def _compare_claims(
             targets.append((claim, {item for item in regions if _is_instructed(replay, item, start_s, end_s, False)}))
             if claim.region_index in targets[-1][1]:
                 claim.verdict, claim.is_final = "mismatch", True
-        for number in sorted({item.seal_number for item in replay.ranges}):
-            seal = bundle.read_seal(number)
-            for journal, headers in enumerate(bundle.read_ranges(seal)):
-                if journal != DISPATCH_JOURNAL:
-                    bundle.visit_entries(seal, headers, period, partial(_add_readings, replay, targets, is_timely))
+        _visit_readings(bundle, replay, partial(_add_readings, replay, targets, is_timely))
     for claim in claims:
         if not claim.is_final:
             claim.compare_energies()
+
+
+def _excuse_changed_batteries(claims: list[_Claim], bundle: Bundle, replay: Replay) -> None:
+    """Make a mismatch unchecked if batteries that have begun or ceased to report since can explain it."""
+    inputs, reporting = replay.inputs, set[int]()
+
+    def add_batteries(entry: Entry) -> None:
+        reporting.update(reading[0] for reading in decode_readings(entry.payload, inputs.period_seconds)[0])
+
+    _visit_readings(bundle, replay, add_batteries)
+    for claim in claims:
+        measured = set[int]().union(*claim.energies.values())
+        changed = ((claim.batteries & reporting) - measured) | ((measured & claim.own_use_w.keys()) - reporting)
+        batteries = [inputs.registry.batteries[index] for index in changed if not claim.own_use_w.get(index)]
+        end_s = inputs.start_s + inputs.period_seconds
+        claim.compare_energies(sum(max(compute_peak_joules(item, inputs.start_s, end_s).values()) for item in batteries))
+        claim.verdict, claim.is_final = "unchecked" if claim.verdict == "match" else "mismatch", False
 
 
 def _check_age(claim: _Claim, replay: Replay, find_source: Callable[[int], Source | None]) -> Verdict:
@@ -178,6 +199,9 @@ class BaselineAudit:
                 claim.is_final = (claim.region_index, claim.measurement, claim.batteries) in self._matches
         for is_timely in (True, False):
             _compare_claims([claim for claim in claims if not claim.is_final], period_seconds, self._find_source, is_timely)
+        mismatches = [claim for claim in claims if claim.verdict == "mismatch" and not claim.is_final]
+        if mismatches and replay.inputs.ruleset.has_own_use_rule:
+            _excuse_changed_batteries(mismatches, bundle, replay)
         self._matches = {
             (claim.region_index, claim.measurement, claim.batteries)
             for claim in claims

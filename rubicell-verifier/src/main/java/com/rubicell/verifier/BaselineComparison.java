@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares claims of one statement with the readings of the batteries that its regions have. */
 final class BaselineComparison {
@@ -36,6 +38,9 @@ final class BaselineComparison {
 
   private final int[] batteryCounts;
   private final Map<Integer, Map<Integer, Integer>> ownUseByRegionAndPosition = new HashMap<>();
+
+  /** The batteries with a reading in the statement's period, which are read only for a mismatch. */
+  private @Nullable BitSet reportingBatteries;
 
   BaselineComparison(PeriodInputs inputs, LongFunction<Optional<Source>> sourceFinder) {
     this.inputs = inputs;
@@ -118,7 +123,13 @@ final class BaselineComparison {
     evidenceByClaim.forEach(
         (claim, evidence) -> {
           evidence.addOwnUse();
-          Verdict verdict = evidence.compareWithClaim();
+          Verdict verdict = evidence.compareWithClaim(0);
+          if (verdict == Verdict.MISMATCH
+              && !isTimely
+              && inputs.ruleset().hasOwnUseRule()
+              && evidence.compareWithClaim(sumChangedJoules(claim, evidence)) == Verdict.MATCH) {
+            verdict = Verdict.UNCHECKED;
+          }
           boolean isFinal = verdict == Verdict.MATCH && evidence.isComplete();
           judgements.put(
               claim,
@@ -129,6 +140,42 @@ final class BaselineComparison {
                       : new Judgement(claim, verdict, isFinal));
         });
     return judgements;
+  }
+
+  /**
+   * Sums the peak energy of the batteries that have readings in only one of the compared seconds
+   * and the statement's period, and are offline if that has none. The leader has added or dropped
+   * an own use that the statement lacks.
+   */
+  private long sumChangedJoules(Claim claim, BaselineEvidence evidence) {
+    AssessmentPlan plan = inputs.assessmentPlan().orElseThrow();
+    int regionIndex = getRegionIndex(claim);
+    BitSet reporting = getReportingBatteries();
+    return IntStream.range(0, positions.length)
+        .filter(battery -> inputs.fleet().regionIndexes()[battery] == regionIndex)
+        .filter(battery -> positions[battery] != PeriodFleet.NO_POSITION)
+        .filter(battery -> plan.getOwnUseWatts(battery) == 0)
+        .filter(battery -> evidence.hasReading(positions[battery]) != reporting.get(battery))
+        .filter(battery -> reporting.get(battery) || plan.isEverOffline(battery))
+        .mapToLong(plan::getPeakJoules)
+        .sum();
+  }
+
+  private BitSet getReportingBatteries() {
+    if (reportingBatteries == null) {
+      var batteries = new BitSet();
+      Source source = sourceFinder.apply(inputs.interval().period()).orElseThrow();
+      source
+          .replay()
+          .readReadings(
+              source.bundle(),
+              _ -> true,
+              (_, batch) ->
+                  Arrays.stream(batch.getBatteryIndexes(), 0, batch.getReadingCount())
+                      .forEach(batteries::set));
+      reportingBatteries = batteries;
+    }
+    return reportingBatteries;
   }
 
   /** The readings of a battery that was then in one of {@code instructedRegions} are left out. */

@@ -24,6 +24,9 @@ final class BaselineEvidence {
   /** These are by compared second. A position is a battery's rank within its region. */
   private final BitSet[] positions;
 
+  /** The batteries that have a reading in any compared second. */
+  private final BitSet reportingPositions = new BitSet();
+
   private final long[] joules;
   private final long[] magnitudes;
 
@@ -59,6 +62,7 @@ final class BaselineEvidence {
 
   /** Completes the readings with the own use of the offline batteries. Call it once. */
   void addOwnUse() {
+    Arrays.stream(positions).forEach(reportingPositions::or);
     ownUseWattsByPosition.forEach(
         (position, watts) -> {
           for (int offset = 0; offset < positions.length; offset++) {
@@ -67,13 +71,19 @@ final class BaselineEvidence {
         });
   }
 
+  /** Call it after {@link #addOwnUse}. */
+  boolean hasReading(int position) {
+    return reportingPositions.get(position);
+  }
+
   /** Returns whether at most a twentieth of the values is missing. */
   boolean isComplete() {
     long count = Arrays.stream(positions).mapToLong(BitSet::cardinality).sum();
     return MARGIN_DIVISOR * count >= (MARGIN_DIVISOR - 1L) * batteryCount * positions.length;
   }
 
-  Verdict compareWithClaim() {
+  /** Each second allows {@code extraWatts} beyond its margin. */
+  Verdict compareWithClaim(long extraWatts) {
     boolean hasSecond = false;
     boolean isAtLeastMin = false;
     boolean isAtMostMax = false;
@@ -84,7 +94,8 @@ final class BaselineEvidence {
         BigInteger margin =
             BigInteger.valueOf(magnitudes[offset])
                 .multiply(BigInteger.valueOf(weight))
-                .divide(BigInteger.valueOf(MARGIN_DIVISOR * count));
+                .divide(BigInteger.valueOf(MARGIN_DIVISOR * count))
+                .add(BigInteger.valueOf(extraWatts));
         var excess = BigInteger.valueOf(claim.powerW() - joules[offset]);
         hasSecond = true;
         isAtLeastMin |= excess.compareTo(margin.negate()) >= 0;

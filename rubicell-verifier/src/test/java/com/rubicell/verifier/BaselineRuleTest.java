@@ -498,6 +498,43 @@ class BaselineRuleTest {
     assertBaselineReport(expectedText);
   }
 
+  /**
+   * Ten homes export 100 W each when they are measured. An eleventh of 5 kW is offline when the
+   * next period starts. It reports only in that, only before it, in both or in neither.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, true, 5000, readings are in no bundle",
+    "false, true, 7000, Baseline mismatch",
+    "true, false, 1000, readings are in no bundle",
+    "true, true, 1000, Baseline mismatch",
+    "false, false, 5000, Baseline mismatch"
+  })
+  void allowsForABatteryThatHasBegunOrCeasedToReportSinceAMeasurement(
+      boolean isMeasured, boolean reportsLater, long watts, String expectedText)
+      throws IOException {
+    startJournals(PAY_AS_INSTRUCTED.withVersion(5), 11);
+    batteryCount = isMeasured ? 11 : 10;
+    appendReadings(1790, (battery, _) -> battery < 10 ? 100 : 4000);
+    journals.appendEntry(
+        new MeasuredBaseline(
+            CALLER,
+            PERIOD + 1,
+            List.of(new Measurement(0, watts, START_SECOND + 1770, START_SECOND + 1780))));
+    journals.appendBooking("a", START_MILLIS + 1_800_000, 5000, 10, PRICE);
+    journals.appendEntry(new OfflineBatteries(CALLER, PERIOD + 1, new int[] {10}, new int[] {0}));
+    settlePeriod();
+    var batch = new ReadingBatchBuilder();
+    for (int battery = 0; battery < (reportsLater ? 11 : 10); battery++) {
+      batch.addReading(battery, 100, 100, 0);
+    }
+    journals.advanceTime(START_MILLIS + 2_000_000);
+    journals.appendReadings(0, PERIOD + 1, batch.encode());
+    settlePeriod();
+
+    assertBaselineReport(expectedText);
+  }
+
   /** A home is measured in the first minute, and instructed at 1,500 s. A cease precedes that. */
   @ParameterizedTest
   @CsvSource({"5, 899, Baseline mismatch", "5, 900, ''", "4, 899, ''"})

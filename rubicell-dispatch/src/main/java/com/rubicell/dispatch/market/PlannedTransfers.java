@@ -58,7 +58,8 @@ final class PlannedTransfers {
     var zeroOffsets = new BitSet();
     if (region.hasPlannedTransfer()) {
       zeroOffsets.or(source.findReserveHeldOffsets(regionIndex, timeMillis));
-      zeroOffsets.or(region.getExpiries().selectExpiredOffsets(fleet.findTransferPeriod().orElse(0)));
+      zeroOffsets.or(
+          region.getExpiries().selectExpiredOffsets(fleet.findTransferPeriod().orElse(0)));
     }
     if (previous.enrolmentVersion() == region.getEnrolmentVersion()
         && previous.zeroOffsets().equals(zeroOffsets)) {

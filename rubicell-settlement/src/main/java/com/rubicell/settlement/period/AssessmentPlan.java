@@ -177,6 +177,11 @@ public final class AssessmentPlan {
     return ownUseWattsByBattery.get(battery);
   }
 
+  /** Returns the most energy that the battery can have in a second, in either direction. */
+  public int getPeakJoules(int battery) {
+    return Math.max(limits.maxExportJoules()[battery], limits.maxImportJoules()[battery]);
+  }
+
   public boolean isEverOffline(int battery) {
     return firstOfflineWindows[battery] != Byte.MAX_VALUE;
   }

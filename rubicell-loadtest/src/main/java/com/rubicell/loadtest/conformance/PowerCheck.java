@@ -1,16 +1,22 @@
 package com.rubicell.loadtest.conformance;
 
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Decides whether consecutive readings show a power. An inverter may respond late, and a meter may
  * count in steps, so only the mean from one step to a later one describes the power. Two such means
- * in a row must match, because a ramp to another power passes through the expected one.
+ * in a row must match and be steady, because a ramp to another power passes through the expected one.
  */
 final class PowerCheck {
   private static final int TOLERANCE_PERCENT = 25;
   private static final int MAX_RESPONSE_SECONDS = 45;
   private static final int MIN_CONFIRMATION_SECONDS = 4;
+
+  /** A steady output changes by at most the expected power in this time. */
+  private static final int MIN_RAMP_SECONDS = 80;
 
   /** 10 Wh, and the tolerance. */
   private static final int MAX_STEP_JOULES = 36_000 * 100 / (100 - TOLERANCE_PERCENT);
@@ -21,12 +27,15 @@ final class PowerCheck {
   /** The readings so far, as positive values in the direction of {@link #expectedWatts}. */
   private final long[] joules;
 
-  /** The readings that ended a matching mean. */
-  private final BitSet matches = new BitSet();
+  /** The matching means, by the reading that ended them. */
+  private final Map<Integer, List<Mean>> matchesByReading = new HashMap<>();
 
   private int readingCount;
   private long totalJoules;
   private long largestJoules;
+
+  /** The steps at its ends are dated to a second, so {@code errorWatts} is a second's energy. */
+  private record Mean(long watts, long errorWatts, int seconds) {}
 
   /** Without {@code isChange}, the device must have had the power before the first reading. */
   PowerCheck(int expectedWatts, boolean isChange) {
@@ -35,10 +44,10 @@ final class PowerCheck {
     joules = new long[computeTimeoutSeconds(expectedWatts)];
   }
 
-  /** Returns the time for the longest response and three steps of the coarsest meter. */
+  /** Returns the time for the longest response, two steady means and three steps of the coarsest meter. */
   static int computeTimeoutSeconds(int watts) {
     return MAX_RESPONSE_SECONDS
-        + 2 * MIN_CONFIRMATION_SECONDS
+        + MIN_RAMP_SECONDS / 2
         + 3 * Math.ceilDiv(MAX_STEP_JOULES, Math.abs(watts));
   }
 
@@ -52,18 +61,33 @@ final class PowerCheck {
       return false;
     }
     long sumJoules = 0;
+    boolean hasSteps = false;
     for (int first = last; first >= 0 && joules[first] >= 0; first--) {
       sumJoules += joules[first];
+      hasSteps |= joules[first] == 0;
       long expectedJoules = (long) Math.abs(expectedWatts) * (readingCount - first);
       if ((last == 0 || (first > 0 && joules[first - 1] > 0))
           && Math.abs(sumJoules - expectedJoules) * 100 <= TOLERANCE_PERCENT * expectedJoules) {
-        matches.set(last);
-        if (readingCount - first >= MIN_CONFIRMATION_SECONDS && matches.get(first - 1)) {
+        int seconds = readingCount - first;
+        long watts = sumJoules / seconds;
+        var mean = new Mean(watts, hasSteps ? watts / seconds : 0, seconds);
+        matchesByReading.computeIfAbsent(last, _ -> new ArrayList<>()).add(mean);
+        if (seconds >= MIN_CONFIRMATION_SECONDS
+            && matchesByReading.getOrDefault(first - 1, List.of()).stream()
+                .anyMatch(earlier -> !isChange || isSteady(earlier, mean))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private boolean isSteady(Mean earlier, Mean later) {
+    long changeWatts =
+        Math.abs(later.watts() - earlier.watts()) + earlier.errorWatts() + later.errorWatts();
+    // The middles of the two means are half of their total time apart.
+    return 2 * changeWatts * MIN_RAMP_SECONDS
+        <= (long) Math.abs(expectedWatts) * (earlier.seconds() + later.seconds());
   }
 
   /** Returns whether no later reading can explain those so far. */

@@ -1,5 +1,6 @@
 package com.rubicell.loadtest.conformance;
 
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +19,11 @@ final class PowerCheckTest {
     "1000, 1000, 1, 3, 0, true",
     "1000, 900, 36000, 45, 0, true",
     "-1000, -1000, 36000, 45, 1000, true",
+    "1000, 1000, 3600, 45, 0, true",
+    "5000, 4500, 36000, 45, 0, true",
+    "3000, 3000, 3600, 45, 0, true",
+    "5000, 5000, 3600, 45, 0, true",
+    "200, 200, 36000, 45, 0, true",
     "1000, -1000, 1, 0, 0, false",
     "1000, 0, 1, 0, 0, false",
     "1000, 1, 1, 0, 0, false",
@@ -50,6 +56,25 @@ final class PowerCheckTest {
     assertTrue(checkReadings(true, second -> Math.min(500 * second, 1000)));
     assertFalse(checkReadings(true, second -> Math.min(500 * second, 3000)));
     assertFalse(checkReadings(true, second -> second % 20 < 2 ? 1000 : 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1", "25, 1", "100, 3600", "25, 3600", "25, 36000"})
+  void acceptsASlowRampOnlyIfItEndsAtTheExpectedPower(int wattsPerSecond, int stepJoules) {
+    for (int finalWatts : new int[] {1000, 3000}) {
+      IntUnaryOperator countJoules =
+          seconds ->
+              IntStream.range(0, seconds)
+                      .map(second -> Math.min(wattsPerSecond * second, finalWatts))
+                      .sum()
+                  / stepJoules
+                  * stepJoules;
+      assertEquals(
+          finalWatts == 1000,
+          checkReadings(
+              true, second -> countJoules.applyAsInt(second + 1) - countJoules.applyAsInt(second)),
+          "finalWatts=" + finalWatts);
+    }
   }
 
   @Test

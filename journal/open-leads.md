@@ -11,7 +11,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - A plain flood just after an election once failed another operator's requests too.
 - A full disk refuses exclusions.
 - A resent status has an old uptime, which `BatteryLink.recordUptime` takes for a reboot.
-- A hub that reconnected 4 s into a dead time of 30 s had its running batteries marked `not_delivering`.
 - A device that never subscribes, and whose readings are 3 s old, postpones its subscription timeout without a limit.
 
 ## Power and energy

@@ -183,9 +183,11 @@ class ControlLoopTest {
     TestInverter failed = inverters.getFirst();
     failed.response = _ -> standbyWatts;
     instructPower(9_000);
-    for (int seconds = 30; seconds <= 240; seconds += 30) {
+    fixture.runForMillis(30_000);
+    assertEquals(0, fixture.listRegions().getFirst().notDeliveringCount());
+    for (int seconds = 60; seconds <= 240; seconds += 30) {
       fixture.runForMillis(30_000);
-      assertEquals(seconds < 60 ? 0 : 1, fixture.listRegions().getFirst().notDeliveringCount());
+      assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
       fixture.connectInverter("north-0", failed);
     }
     fixture.awaitLeader().environment().crash();

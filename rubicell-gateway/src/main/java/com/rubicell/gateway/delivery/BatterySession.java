@@ -223,7 +223,11 @@ public final class BatterySession {
     excessiveReadingCount = 0;
     readingInstructionIndex = instructionIndex;
     if (readingMillis == NO_TIME && instructionIndex != 0 && ResponseMonitor.isStandby(joules)) {
-      monitor.recordEarlierFailure();
+      SetpointBatch batch = region.findCurrentBatch();
+      if (batch != null
+          && second - batch.times.startMillis() / 1000 >= FailureDetector.EARLIER_FAILURE_SECONDS) {
+        monitor.recordEarlierFailure();
+      }
     }
     // A battery without an own use was not offered, so no other gateway has held it.
     if (readingMillis == NO_TIME

@@ -14,6 +14,9 @@ abstract class FailureDetector extends MeterFilter {
   /** The largest step of a meter, and a tenth for an inverter's loss. */
   private static final int MIN_FAILED_JOULES = MAX_STEP_JOULES * 10 / 9;
 
+  /** The part of a failure's time that may have passed in an earlier session. */
+  static final int EARLIER_FAILURE_SECONDS = 27;
+
   /** A failure is reported for this long after its last evidence, which covers a failover. */
   static final int REPORT_SECONDS = 5;
 
@@ -149,9 +152,13 @@ abstract class FailureDetector extends MeterFilter {
 
   /**
    * Notes that the battery began a session with a setpoint of the direction {@code sign}, of which
-   * it delivered nothing. Half of its time may have passed on another gateway.
+   * it delivered nothing, at least {@link #EARLIER_FAILURE_SECONDS} after its level began.
    */
   void recordEarlierFailure(int sign) {
+    if (!hasEarlierFailure) {
+      // An earlier session at this gateway has counted those seconds too.
+      failedSeconds = Math.max(0, failedSeconds - EARLIER_FAILURE_SECONDS);
+    }
     hasEarlierFailure = true;
     if (hasFailed()) {
       failedLimits = PowerLimits.createFailed(sign);
@@ -174,7 +181,8 @@ abstract class FailureDetector extends MeterFilter {
 
   boolean hasFailed() {
     return hasEarlierFailure
-        ? failedSeconds >= MAX_DEAD_TIME_SECONDS / 2 && failedJoules >= MIN_FAILED_JOULES
+        ? failedSeconds >= MAX_RESPONSE_SECONDS - EARLIER_FAILURE_SECONDS
+            && failedJoules >= MIN_FAILED_JOULES
         : failedSeconds >= MAX_RESPONSE_SECONDS && isProven;
   }
 }

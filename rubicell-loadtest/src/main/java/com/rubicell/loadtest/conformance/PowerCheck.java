@@ -8,7 +8,8 @@ import java.util.Map;
 /**
  * Decides whether consecutive readings show a power. An inverter may respond late, and a meter may
  * count in steps, so only the mean from one step to a later one describes the power. Two such means
- * in a row must match and be steady, because a ramp to another power passes through the expected one.
+ * in a row must match and be steady, because a ramp to another power passes through the expected
+ * one.
  */
 final class PowerCheck {
   private static final int TOLERANCE_PERCENT = 25;
@@ -44,7 +45,10 @@ final class PowerCheck {
     joules = new long[computeTimeoutSeconds(expectedWatts)];
   }
 
-  /** Returns the time for the longest response, two steady means and three steps of the coarsest meter. */
+  /**
+   * Returns the time for the longest response, two steady means and three steps of the coarsest
+   * meter.
+   */
   static int computeTimeoutSeconds(int watts) {
     return MAX_RESPONSE_SECONDS
         + MIN_RAMP_SECONDS / 2

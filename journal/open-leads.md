@@ -33,6 +33,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Settlement and restore
 
+- If an own use expires while its region is instructed without a pause, a revision from late readings of the measured seconds may add it to the baseline again.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
 - A settler's `data` that an earlier restore left behind has an old installation time, so its peers may refuse it after the next.
 - An audit that always lags a shared witness may raise `witness`.

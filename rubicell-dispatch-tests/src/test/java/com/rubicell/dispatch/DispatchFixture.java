@@ -28,6 +28,7 @@ import com.rubicell.model.dispatch.BatteryRating;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
@@ -330,6 +331,21 @@ public final class DispatchFixture implements BatterySink {
       entries.addAll(awaitResult(batch));
     }
     return entries;
+  }
+
+  /** Returns the last measured baseline in the journal for the first region and this period. */
+  Optional<Long> findJournaledBaselineWatts() {
+    long period = simulation.getTimeMillis() / 1000 / PERIOD_SECONDS;
+    return readEntries().stream()
+        .flatMap(entry -> DispatchEntry.decode(entry).stream())
+        .flatMap(
+            entry ->
+                entry instanceof MeasuredBaseline baseline && baseline.period() == period
+                    ? baseline.regions().stream()
+                    : Stream.empty())
+        .filter(measurement -> measurement.regionIndex() == 0)
+        .map(MeasuredBaseline.Measurement::watts)
+        .reduce((_, later) -> later);
   }
 
   List<DispatchReply.EventStatus> listEvents() {

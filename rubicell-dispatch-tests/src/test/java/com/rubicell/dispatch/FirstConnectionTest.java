@@ -3,9 +3,6 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.rubicell.dispatch.request.DispatchRequest;
-import com.rubicell.dispatch.request.MarketValues;
-import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +104,10 @@ class FirstConnectionTest {
     fixture.requireAccepted(fixture.createRequest("second", 39_000, "north"));
     fixture.runForMillis(2_000);
 
-    assertEquals(BATTERY_COUNT * (700 + 1_200), (double) fetchBaseline().orElseThrow(), 2_400);
+    assertEquals(
+        BATTERY_COUNT * (700 + 1_200),
+        (double) fixture.findJournaledBaselineWatts().orElseThrow(),
+        2_400);
   }
 
   /** No constant power explains six readings of these meters of 1 Wh. */
@@ -151,16 +151,11 @@ class FirstConnectionTest {
     fixture.requireAccepted(fixture.createRequest("first", 19_000, "north"));
   }
 
-  private Optional<Long> fetchBaseline() {
-    MarketValues values =
-        fixture.runQuery(new DispatchRequest.ListMarketValues("north", 0, 1), MarketValues.class);
-    return values.periods().getFirst().measuredBaseline().map(Measurement::watts);
-  }
-
   /** Checks each of three periods, across a change of leader. */
   private void assertBaselineHolds(long expectedWatts) {
     for (int count = 0; count < 3; count++) {
-      assertEquals(Optional.of(expectedWatts), fetchBaseline(), "period " + count);
+      assertEquals(
+          Optional.of(expectedWatts), fixture.findJournaledBaselineWatts(), "period " + count);
       fixture.restartReplica(fixture.awaitLeader());
       fixture.runForMillis(1000L * DispatchFixture.PERIOD_SECONDS);
     }

@@ -279,6 +279,18 @@ class HomeBaselineTest {
     assertEquals(List.of(3_000L, 2_000L), fetchMeasuredWatts(0));
   }
 
+  @Test
+  void renewsABookingsBaselineOnALowDisk() {
+    List<TestInverter> inverters = connectHomes(1_000, 0);
+    fixture.bookNorth("later", 400, 460, 10_000);
+    cluster.getReplicas().forEach(replica -> replica.disk().setFreeBytes(900_000));
+    inverters.subList(0, 4).forEach(inverter -> inverter.homeWatts = 2_000);
+    fixture.runUntil(401);
+
+    fixture.requireRefused(RefusalReason.OVERLOADED, cluster.createRequest("now", 1_000, "south"));
+    assertEquals(Optional.of(8_000L), cluster.findJournaledBaselineWatts());
+  }
+
   /** Settlers revise a measurement only from the late readings of the seconds that it names. */
   @Test
   void keepsMeasuringARegionThatIsWhollyOffline() {

@@ -10,6 +10,7 @@ import com.rubicell.settlement.Rounding;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -223,11 +224,14 @@ final class BaselineMeter {
   private Optional<Measurement> estimateOutput(int regionIndex, long timeMillis) {
     IdleSpan span = getSpan(regionIndex);
     Region region = fleet.getRegion(regionIndex);
-    if (span.estimate.isEmpty() && hasKnownOwnUse(region)) {
+    if (span.estimate.isPresent()) {
+      return span.estimate;
+    }
+    BitSet heldOffsets = source.findReserveHeldOffsets(regionIndex, timeMillis);
+    if (hasKnownOwnUse(region, heldOffsets)) {
       long second = toSampledSecond(timeMillis);
       OwnUseTable ownUse = region.getOwnUse();
-      long heldWatts =
-          ownUse.estimateWatts(source.findReserveHeldOffsets(regionIndex, timeMillis), 0);
+      long heldWatts = ownUse.estimateWatts(heldOffsets, 0);
       span.estimate =
           Optional.of(
               withWatts(
@@ -240,12 +244,15 @@ final class BaselineMeter {
     return span.estimate;
   }
 
-  private static boolean hasKnownOwnUse(Region region) {
+  /** A battery that is held at its reserve has 0 W, and needs no value. */
+  private static boolean hasKnownOwnUse(Region region, BitSet heldOffsets) {
     OwnUseTable ownUse = region.getOwnUse();
     return (!ownUse.isEmpty() || countBatteries(region) == 0)
         && region.copyConnectedOffsets().stream()
             .filter(offset -> RegionAvailability.isAvailable(region.getStates()[offset]))
-            .allMatch(offset -> ownUse.getValue(offset) != OwnUseTable.UNKNOWN);
+            .allMatch(
+                offset ->
+                    ownUse.getValue(offset) != OwnUseTable.UNKNOWN || heldOffsets.get(offset));
   }
 
   private IdleSpan getSpan(int regionIndex) {

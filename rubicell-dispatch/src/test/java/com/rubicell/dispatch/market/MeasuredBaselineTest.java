@@ -184,9 +184,12 @@ class MeasuredBaselineTest {
     assertEquals(List.of(410L, 410L), List.of(getWatts(1), getWatts(2)));
   }
 
-  @Test
-  void countsABatteryAtItsReserveAsZeroInARegionThatHasNoSamples() {
-    measureOwnUse(0, 6, 100);
+  /** A battery that has been held since before own use was journaled has no value. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void countsABatteryAtItsReserveAsZeroInARegionThatHasNoSamples(int unknownCount) {
+    connectBatteries();
+    measureOwnUse(unknownCount, 6, 100);
     output.reserveHeldOffsets.set(0, 2);
     output.releasedWatts = OptionalLong.empty();
     acceptInstruction(10);
@@ -219,11 +222,7 @@ class MeasuredBaselineTest {
   @CsvSource({"4, 6", "5, 6", "4, 5", "5, 5"})
   void usesTheStoredOwnUseOfARegionThatWasNeverIdleOnlyIfItIsComplete(int version, int knownCount) {
     selectVersion(version);
-    byte[] states = new byte[6];
-    Arrays.fill(states, RegionAvailability.AVAILABLE);
-    fleet
-        .getRegion(0)
-        .applyAvailability(new RegionAvailability(0, IntStream.range(0, 6).toArray(), states));
+    connectBatteries();
     measureOwnUse(0, knownCount, 700);
     output.spans.add(new Span(0, 1_000_000));
     timeMillis = 1000;
@@ -345,6 +344,14 @@ class MeasuredBaselineTest {
             IntStream.range(firstIndex, firstIndex + count)
                 .mapToObj(index -> new Enrolment.Battery("b" + index, 0, 0, rating))
                 .toList()));
+  }
+
+  private void connectBatteries() {
+    byte[] states = new byte[6];
+    Arrays.fill(states, RegionAvailability.AVAILABLE);
+    fleet
+        .getRegion(0)
+        .applyAvailability(new RegionAvailability(0, IntStream.range(0, 6).toArray(), states));
   }
 
   private void measureOwnUse(int startOffset, int endOffset, int watts) {

@@ -209,6 +209,12 @@ def get_member_bits(journal: Journal, index: int, region_id: str) -> int:
     return sum(1 << item.offset for item in placements if item and item.region_id == region_id)
 
 
+def is_reserve_hold(split: Split, span: Span) -> bool:
+    """Returns whether split holds batteries outside span, whose instruction it names without being counted for it."""
+    is_in_force = span.start_ms <= split.time_ms < span.end_ms
+    return split.kind == "resplit" and split.held_bits != 0 and not any(split.levels_w) and not is_in_force
+
+
 def check_delivery_states(history: History, journal: Journal, report: Report) -> None:
     """DL16: each setpoint gets a final state, and a status counts those states.
 
@@ -227,7 +233,12 @@ def check_delivery_states(history: History, journal: Journal, report: Report) ->
         entry = entries.get(body.get("index", 0))
         if entry is None or entry.target_id or "delivery" not in body:
             continue
-        keys = [key for key in split_keys[entry.index] if journal.splits[key].kind != "provisional"]
+        keys = [
+            key
+            for key in split_keys[entry.index]
+            if journal.splits[key].kind != "provisional"
+            and not is_reserve_hold(journal.splits[key], model.get_span((entry.index, key[1]), key[0]))
+        ]
         spans = [model.get_span((entry.index, region_id)) for region_id in entry.region_ids]
         ended_ms = max(journal.times_ms[span.cut_by - 1] if span.is_empty() else span.end_ms for span in spans)
         if ended_ms + 2 * 1000 * HOLD_TIMEOUT_S < 1000 * history.submissions[-1].sent_at:

@@ -5,3 +5,5 @@
 - **Cause:** a hold has the index of the last instruction, since batteries follow no older one, and its delivery was counted for that instruction.
 - **Fix:** an open delivery records that it is a hold between spans, and is then left out of the instruction's counts.
 - **Tests:** `RestrictionTest.countsNoReserveHoldAmongTheSetpointsOfAnInstructionThatHasEnded`.
+
+The history check still counted such holds, and failed `DL16_WRONG_DELIVERY_COUNTS` until its model left them out too.

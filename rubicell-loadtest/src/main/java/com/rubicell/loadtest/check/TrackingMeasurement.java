@@ -189,9 +189,11 @@ final class TrackingMeasurement {
           measureErrors(region, watts, startSeconds, endSeconds);
         }
         if (point == 1) {
+          double formerWatts =
+              index == 0 ? 0 : startedLevels.get(index - 1).interpolateWatts(startSeconds);
+          // Without a former level, the change starts from the homes' use.
           double changeWatts =
-              watts
-                  - (index == 0 ? 0 : startedLevels.get(index - 1).interpolateWatts(startSeconds));
+              watts - (formerWatts == 0 ? meteredJoules[region][(int) startSeconds - 1] : formerWatts);
           if (Math.abs(changeWatts) > MIN_CHANGE_FRACTION * Math.abs(watts)) {
             responses.recordNanos(
                 (long)

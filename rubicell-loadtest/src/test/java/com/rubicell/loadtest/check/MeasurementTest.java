@@ -151,6 +151,14 @@ final class MeasurementTest {
   }
 
   @Test
+  void measuresAFirstStepFromTheHomesOutput() throws IOException {
+    addInstruction(10_000, 1_000);
+    addReadings(second -> Math.clamp(250 + 100 * (second - 10), 200, 1_000));
+
+    assertEquals(7_200, measureTracking(200).at("/response_ms/max").asDouble(), 10);
+  }
+
+  @Test
   void measuresAReversalFromTheOutputBeforeItAndNoErrorInASmallRegion() throws IOException {
     addInstruction(0, 1_000);
     addInstruction(50_000, -1_000);

@@ -57,7 +57,7 @@ public final class ChargeLedger {
   }
 
   /** Follows the region's {@code latest} setpoints from the last estimate up to a time. */
-  ChargeEstimate computeEstimate(
+  public ChargeEstimate computeEstimate(
       int regionIndex, Region region, Optional<Assignment> latest, long timeMillis) {
     ChargeEstimate last = estimateByRegion.get(regionIndex);
     if (last == null) {

@@ -193,7 +193,10 @@ final class TrackingMeasurement {
               index == 0 ? 0 : startedLevels.get(index - 1).interpolateWatts(startSeconds);
           // Without a former level, the change starts from the homes' use.
           double changeWatts =
-              watts - (formerWatts == 0 ? meteredJoules[region][(int) startSeconds - 1] : formerWatts);
+              watts
+                  - (formerWatts == 0
+                      ? meteredJoules[region][(int) startSeconds - 1]
+                      : formerWatts);
           if (Math.abs(changeWatts) > MIN_CHANGE_FRACTION * Math.abs(watts)) {
             responses.recordNanos(
                 (long)

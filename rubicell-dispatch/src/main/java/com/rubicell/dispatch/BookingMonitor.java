@@ -1,7 +1,5 @@
-package com.rubicell.dispatch.split;
+package com.rubicell.dispatch;
 
-import com.rubicell.dispatch.DispatchState;
-import com.rubicell.dispatch.LeaderLog;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Proportions;
 import com.rubicell.dispatch.fleet.Region;
@@ -11,6 +9,8 @@ import com.rubicell.dispatch.schedule.EnergyProjection.Effort;
 import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
+import com.rubicell.dispatch.split.BookingPlanner;
+import com.rubicell.dispatch.split.RegionConditions;
 import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * shortages that no entry has reported. Their causes are no entries: batteries go offline, homes
  * use their energy, or shares of a zone change. See journal/booking-monitor.md.
  */
-public final class BookingMonitor {
+final class BookingMonitor {
   private static final long MIN_INTERVAL_MILLIS = 5_000;
 
   /** A step takes about 60 ns, so the projections take at most a fifth of one core. */
@@ -55,7 +55,7 @@ public final class BookingMonitor {
   /** What each of a region's {@code levels} lacks. */
   private record Result(int regionIndex, List<Level> levels, long[] missingWattHours) {}
 
-  public BookingMonitor(LeaderLog log, DispatchState state, RegionConditions conditions) {
+  BookingMonitor(LeaderLog log, DispatchState state, RegionConditions conditions) {
     this.log = log;
     this.state = state;
     this.conditions = conditions;
@@ -63,7 +63,7 @@ public final class BookingMonitor {
   }
 
   /** Records the shortages that an applied entry has reported. */
-  public void handleEntry(DispatchEntry entry) {
+  void handleEntry(DispatchEntry entry) {
     List<EnergyDeficit> deficits =
         switch (entry) {
           case SpanInstruction instruction -> instruction.atRisk();
@@ -77,7 +77,7 @@ public final class BookingMonitor {
     }
   }
 
-  public void handleTick() {
+  void handleTick() {
     if (isChecking
         || log.getTimeMillis() < nextCheckMillis
         || lastEntryIndex > log.getAppliedIndex()) {

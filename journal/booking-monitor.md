@@ -16,6 +16,9 @@ The leader projects every region that has bookings at intervals, with the same p
 | Replicating what has been reported | Rejected. It would save only a repeated event after a change of leader, at the cost of a table in every snapshot |
 | An event for each change of `missing_wh` | Rejected. It changes at every check. An event follows at 0.5% of the span's energy, at each doubling, and after a return |
 
+A projection knows only declared limits, so a running booking also counts the inverters' predicted loss less the journaled trim, if two checks find it. The telemetry's `shortfall_w` would have been
+simpler, but it includes the time that batteries take to respond, so every start and ramp would be reported.
+
 ## Measured
 
 `ReferenceFleetTest` with 80 seeds has 240 bookings on 12 batteries. Half are at their whole offers, and one random change follows the bookings.

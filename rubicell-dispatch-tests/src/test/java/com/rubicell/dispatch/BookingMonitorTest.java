@@ -4,8 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.request.DispatchRequest;
 import com.rubicell.model.dispatch.EnergyDeficit;
+import com.rubicell.model.dispatch.ProfilePoints;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The shortages of bookings that no instruction or restriction causes. */
 class BookingMonitorTest {
@@ -68,6 +72,48 @@ class BookingMonitorTest {
 
     assertEquals(
         List.of(index), listDeficits().stream().map(EnergyDeficit::instructionIndex).toList());
+  }
+
+  /** Four of the ten inverters derate to 1 kW without declaring it, which leaves 34 kW. */
+  @ParameterizedTest
+  @CsvSource({"45000, true", "-36000, true", "30000, false", "-24000, false"})
+  void reportsAnUndeclaredLimitThatOtherBatteriesCannotMakeUpFor(long watts, boolean isShort) {
+    List<TestInverter> inverters = connectInverters(1);
+    fixture.bookNorth("running", 30, 110, watts);
+    fixture.runUntil(38);
+    for (TestInverter inverter : inverters.subList(0, 4)) {
+      inverter.response = setpointWatts -> Math.clamp(setpointWatts, -1_000, 1_000);
+    }
+
+    fixture.runUntil(isShort ? 58 : 110);
+
+    assertEquals(isShort, !listDeficits().isEmpty(), listDeficits().toString());
+  }
+
+  @Test
+  void reportsNoLossWhileSlowInvertersFollowARamp() {
+    for (TestInverter inverter : connectInverters(6)) {
+      inverter.rampWattsPerSecond = 500;
+      inverter.response = setpointWatts -> setpointWatts * 95 / 100;
+    }
+    var points =
+        new ProfilePoints(
+            new int[] {0, 60_000, 120_000, 180_000}, new long[] {10_000, 40_000, -30_000, -30_000});
+    cluster.requireAccepted(fixture.createRequest("ramp", 40, points, "north"));
+
+    fixture.runUntil(220);
+
+    assertEquals(List.of(), listDeficits());
+  }
+
+  private List<TestInverter> connectInverters(int delaySeconds) {
+    List<TestInverter> inverters = Stream.generate(TestInverter::new).limit(10).toList();
+    for (int i = 0; i < inverters.size(); i++) {
+      inverters.get(i).delaySeconds = delaySeconds;
+      cluster.connectInverter("north-" + i, inverters.get(i));
+    }
+    fixture.runUntil(20);
+    return inverters;
   }
 
   @Test

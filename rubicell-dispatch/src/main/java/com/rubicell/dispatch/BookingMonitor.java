@@ -11,12 +11,14 @@ import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.dispatch.schedule.Schedule.Level;
 import com.rubicell.dispatch.split.BookingPlanner;
 import com.rubicell.dispatch.split.RegionConditions;
+import com.rubicell.dispatch.split.TrimController;
 import com.rubicell.model.dispatch.BookingRiskEntry;
 import com.rubicell.model.dispatch.Cancellation;
 import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.RestrictionGuarantee;
+import com.rubicell.model.dispatch.Span;
 import com.rubicell.model.dispatch.SpanInstruction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +30,7 @@ import java.util.stream.IntStream;
 /**
  * Projects every region that has bookings at intervals, during one leadership, and journals the
  * shortages that no entry has reported. Their causes are no entries: batteries go offline, homes
- * use their energy, or shares of a zone change. See journal/booking-monitor.md.
+ * use their energy, inverters derate, or shares of a zone change. See journal/booking-monitor.md.
  */
 final class BookingMonitor {
   private static final long MIN_INTERVAL_MILLIS = 5_000;
@@ -44,6 +46,10 @@ final class BookingMonitor {
   private final LeaderLog log;
   private final DispatchState state;
   private final RegionConditions conditions;
+  private final TrimController trims;
+
+  /** By region, the untrimmed loss of its running booking at the last check. */
+  private final Map<Integer, Loss> lossByRegion = new HashMap<>();
 
   /** By region and instruction index, the last reported shortage of a booking that is short. */
   private final Map<Integer, Map<Long, Long>> reportedWattHours = new HashMap<>();
@@ -52,10 +58,14 @@ final class BookingMonitor {
   private long nextCheckMillis;
   private long lastEntryIndex;
 
+  private record Loss(long instructionIndex, long timeMillis, long watts) {}
+
   /** What each of a region's {@code levels} lacks. */
   private record Result(int regionIndex, List<Level> levels, long[] missingWattHours) {}
 
-  BookingMonitor(LeaderLog log, DispatchState state, RegionConditions conditions) {
+  BookingMonitor(
+      LeaderLog log, DispatchState state, RegionConditions conditions, TrimController trims) {
+    this.trims = trims;
     this.log = log;
     this.state = state;
     this.conditions = conditions;
@@ -161,13 +171,15 @@ final class BookingMonitor {
       // An entry may have added or shortened the level during the projection.
       boolean isProjected =
           position < result.levels().size() && result.levels().get(position).equals(level);
-      long wattHours = isProjected ? result.missingWattHours()[position] : 0;
+      long wattHours =
+          (isProjected ? result.missingWattHours()[position] : 0)
+              + estimateLostWattHours(level, timeMillis);
       long oldWattHours = oldReports.getOrDefault(level.instructionIndex(), 0L);
       if (wattHours > 0 || !isProjected) {
         remainingReports.put(level.instructionIndex(), oldWattHours);
       }
       if (wattHours >= Math.max(1, 2 * oldWattHours)
-          && wattHours > computeWattHours(level) / MIN_SHORTAGE_DIVISOR) {
+          && wattHours > computeWattHours(level, level.span()) / MIN_SHORTAGE_DIVISOR) {
         deficits.add(new EnergyDeficit(level.instructionIndex(), result.regionIndex(), wattHours));
       }
     }
@@ -175,13 +187,38 @@ final class BookingMonitor {
     return deficits;
   }
 
+  /**
+   * Returns the energy that a running level loses, because inverters deliver less than they declare
+   * and no other battery makes up for that. The control loop corrects a loss between two checks if
+   * it can, so only what both find counts.
+   */
+  private long estimateLostWattHours(Level level, long timeMillis) {
+    Schedule schedule = state.getSchedule();
+    if (!schedule.isAssigned(level) || !level.span().contains(timeMillis)) {
+      return 0;
+    }
+    long watts =
+        trims.predictUntrimmedLossWatts(
+            schedule.findAssignment(level.regionIndex()).orElseThrow(), timeMillis);
+    Loss last =
+        lossByRegion.put(
+            level.regionIndex(), new Loss(level.instructionIndex(), timeMillis, watts));
+    long levelWatts = Math.abs(level.profile().computeWatts(timeMillis));
+    return last == null || last.instructionIndex() != level.instructionIndex() || levelWatts == 0
+        ? 0
+        : Proportions.scaleValue(
+            computeWattHours(level, new Span(last.timeMillis(), level.span().endMillis())),
+            Math.min(levelWatts, Math.min(watts, last.watts())),
+            levelWatts);
+  }
+
   private Map<Long, Long> getReports(int regionIndex) {
     return reportedWattHours.computeIfAbsent(regionIndex, _ -> new HashMap<>());
   }
 
-  /** Returns the energy that {@code level} moves during its span, in both directions. */
-  private static long computeWattHours(Level level) {
-    ProfilePoints points = level.profile().extractPoints(level.span());
+  /** Returns the energy that {@code level} moves during {@code span}, in both directions. */
+  private static long computeWattHours(Level level, Span span) {
+    ProfilePoints points = level.profile().extractPoints(span);
     var profile = new Profile(0, points.offsetsMillis(), points.watts());
     long wattHours = 0;
     for (Direction direction : Direction.values()) {

@@ -93,6 +93,11 @@ final class LossEstimate {
     }
   }
 
+  /** Returns by how much the output will settle below the present setpoints, with their sign. */
+  long predictLossWatts() {
+    return commandWatts - predictOutputWatts();
+  }
+
   private long predictOutputWatts() {
     long otherWatts = commandWatts - scaled.commandWatts() - fixed.commandWatts();
     long ordinaryWatts = Long.signum(otherWatts) * measuredWatts;

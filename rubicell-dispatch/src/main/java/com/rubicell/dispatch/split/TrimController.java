@@ -15,6 +15,7 @@ import com.rubicell.dispatch.schedule.Profile;
 import com.rubicell.dispatch.schedule.Schedule;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.RegionSplit;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -104,6 +105,22 @@ public final class TrimController implements Correction.Source {
   @Override
   public List<LostRoster> listLostRosters(int regionIndex) {
     return delivery.listLostRosters(regionIndex);
+  }
+
+  /**
+   * Returns the magnitude of the inverters' predicted loss that {@code assignment} does not make up
+   * for. It lasts if the region has no capacity for the trim.
+   */
+  public long predictUntrimmedLossWatts(Schedule.Assignment assignment, long timeMillis) {
+    RegionSplit split = assignment.split();
+    Profile setpoints = assignment.profile();
+    long[] trimWatts = new long[setpoints.watts().length];
+    Arrays.setAll(trimWatts, split::getTrimWatts);
+    long watts =
+        getLoop(split.regionIndex(), timeMillis).loss.predictLossWatts()
+            - new Profile(setpoints.startMillis(), setpoints.offsetsMillis(), trimWatts)
+                .computeWatts(timeMillis);
+    return Math.max(0, Long.signum(setpoints.computeWatts(timeMillis)) * watts);
   }
 
   private int countFailedBatteries(int regionIndex) {

@@ -35,7 +35,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 - If an own use expires while its region is instructed without a pause, a revision from late readings of the measured seconds may add it to the baseline again.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
-- A settler's `data` that an earlier restore left behind has an old installation time, so its peers may refuse it after the next.
 - An audit that always lags a shared witness may raise `witness`.
 - `restore` and `journal history` have no timeout for a hung directory mount.
 - No test covers the calls of `confirmSeal` in `Settler` or the resubscription in `ReplaySession`; their parts have tests.

@@ -7,5 +7,6 @@
 **Cause.** The trust file ended the old key at a seal of which the settler had never heard, and the repetition journaled that past seal.
 
 **Fix.** The command journals first, and then writes the trust file. If the journal already ends the settler's newest key, the new key starts at that seal.
+If that settler has signed since, the cluster directory lacks its successor, and the command refuses.
 
-**Test.** `RotateKeyCommandTest.endsTheOldKeyWhereTheJournalDoesAfterAFailedAttempt`.
+**Test.** `RotateKeyCommandTest.endsTheOldKeyWhereTheJournalDoesAfterAFailedAttempt` and `refusesATrustFileThatLacksAKeyWhichHasSigned`.

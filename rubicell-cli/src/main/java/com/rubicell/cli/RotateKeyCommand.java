@@ -136,7 +136,7 @@ final class RotateKeyCommand implements Callable<Integer> {
       TrustFile previous = TrustInputs.readTrustFile(cluster.getTrustFile());
       List<TrustedKey> oldKeys =
           previous.keys().stream().filter(key -> key.signer().equals(settler)).toList();
-      Optional<Long> journaledSeal = findJournaledFirstSeal(oldKeys);
+      Optional<Long> journaledSeal = findJournaledFirstSeal(previous, settler);
       firstSeal =
           journaledSeal.isPresent()
               ? journaledSeal.get()
@@ -181,17 +181,41 @@ final class RotateKeyCommand implements Callable<Integer> {
 
   /**
    * Returns the seal at which the journal ends the settler's newest key, as it does after a
-   * rotation that failed before it wrote the trust file. That key has signed nothing since.
+   * rotation that failed before it wrote the trust file. Throws if {@code trustFile} may lack a key
+   * that has signed, since the auditors' statements would not verify with it.
    */
-  private Optional<Long> findJournaledFirstSeal(List<TrustedKey> keys) throws IOException {
+  private Optional<Long> findJournaledFirstSeal(TrustFile trustFile, NodeId settler)
+      throws IOException {
     try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
       RevocationList revocations = CertificateInventory.fetchRevocations(apiClient);
-      return keys.stream()
-          .filter(key -> key.lastSeal() == TrustedKey.UNBOUNDED)
-          .map(key -> revocations.getRetirementSeal(formatPublicKey(key)))
-          .filter(seal -> seal != Long.MAX_VALUE)
-          .findFirst();
+      Optional<Long> firstSeal = Optional.empty();
+      for (TrustedKey key : trustFile.keys()) {
+        long endSeal = revocations.getRetirementSeal(formatPublicKey(key));
+        if (key.signer().role() != NodeRole.SETTLER
+            || key.lastSeal() != TrustedKey.UNBOUNDED
+            || endSeal == Long.MAX_VALUE) {
+          continue;
+        }
+        if (hasSignedSince(new StatementClient(apiClient), key.signer(), endSeal)) {
+          throw new IllegalArgumentException(
+              "the trust file lacks the key with which "
+                  + key.signer()
+                  + " has signed since seal "
+                  + endSeal
+                  + "; use a cluster directory from after that rotate-key");
+        }
+        firstSeal = key.signer().equals(settler) ? Optional.of(endSeal) : firstSeal;
+      }
+      return firstSeal;
     }
+  }
+
+  private static boolean hasSignedSince(StatementClient client, NodeId settler, long firstSeal)
+      throws IOException {
+    return client.listStatements().stream()
+        .anyMatch(
+            statement ->
+                statement.seal() >= firstSeal && statement.signers().contains(settler.toString()));
   }
 
   /** Journals the end of each key, the newest first. The leader ignores a repetition. */

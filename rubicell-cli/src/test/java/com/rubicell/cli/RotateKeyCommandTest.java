@@ -1,5 +1,10 @@
 package com.rubicell.cli;
 
+import com.rubicell.model.statement.StatementSummary;
+import com.rubicell.model.statement.StatementPage;
+import com.rubicell.model.statement.StatementJson;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -46,6 +51,7 @@ class RotateKeyCommandTest {
   @TempDir private Path root;
   private ClusterDirectory cluster;
   private HttpServer server;
+  private volatile List<StatementSummary> statements = List.of();
   private volatile long lastSeal;
   private volatile boolean commitsChanges = true;
   private volatile boolean answersChanges = true;
@@ -92,6 +98,26 @@ class RotateKeyCommandTest {
     assertTrue(revocationKeys.stream().allMatch(key -> key.endsWith("#" + expectedFirstSeal)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"settler-0", "settler-1"})
+  void refusesATrustFileThatLacksAKeyWhichHasSigned(String settler) throws IOException {
+    createCluster(/* periodCount= */ 40);
+    lastSeal = 40;
+    String oldTrustFile = Files.readString(cluster.getTrustFile());
+    assertEquals(0, runCommand("settler-0"));
+    lastSeal = 50;
+    long period = Instant.now().getEpochSecond() / 1800;
+    statements =
+        List.of(
+            new StatementSummary(period, 0, 43, "a", "", "", 1, "0", 0, 0, List.of("settler-0")));
+    Files.writeString(cluster.getTrustFile(), oldTrustFile);
+
+    assertEquals(1, runCommand(settler));
+
+    assertEquals(oldTrustFile, Files.readString(cluster.getTrustFile()));
+    assertEquals(1, revocationKeys.size());
+  }
+
   @Test
   void activatesAReceiptKeyOnlyOnceTheOldOneIsRetired() throws IOException {
     createCluster(/* periodCount= */ 1);
@@ -120,7 +146,7 @@ class RotateKeyCommandTest {
         "/v1/regions", exchange -> sendJson(exchange, 200, Map.of("last_seal", lastSeal)));
     server.createContext(
         "/v1/statements",
-        exchange -> sendJson(exchange, 200, Map.of("statements", List.of(), "truncated", false)));
+        exchange -> sendJson(exchange, 200, new StatementPage(statements, false, List.of())));
     server.createContext("/v1/revocations", this::handleRevocations);
     server.start();
   }
@@ -152,7 +178,7 @@ class RotateKeyCommandTest {
   }
 
   private static void sendJson(HttpExchange exchange, int status, Object value) throws IOException {
-    byte[] json = MAPPER.writeValueAsBytes(value);
+    byte[] json = StatementJson.encodeValue(value);
     try (exchange) {
       exchange.sendResponseHeaders(status, json.length);
       exchange.getResponseBody().write(json);

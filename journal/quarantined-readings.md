@@ -20,7 +20,7 @@ and removes them after their commit. Every step may be repeated, because each se
 
 An import with `--allow-changes` may now change the `hub_id` of a retired battery. Only a second from the retirement on is refused finally.
 
-**Cost.** One small request a second from each gateway to shard 0's leader. Entry type 13, two messages and a snapshot component, in format 7. A full quarantine takes about 80 MB of heap, by the sizes of its objects; that was not measured.
+**Cost.** One small request a second from each gateway to shard 0's leader. Entry type 13, two messages and a snapshot component, in format 7. A full quarantine takes about 100 MB of heap, by the sizes of its objects; that was not measured.
 The hub is not told if a reading is refused at its release. The gateway's counters have it.
 
 **What remains, and why.** The quarantine holds 1,048,576 readings, and half of that for one hub, which is six days of one battery. Beyond that the PUBACK is withheld as before. Some bound is unavoidable: a hub can send

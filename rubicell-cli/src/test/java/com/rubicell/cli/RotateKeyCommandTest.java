@@ -1,10 +1,5 @@
 package com.rubicell.cli;
 
-import com.rubicell.model.statement.StatementSummary;
-import com.rubicell.model.statement.StatementPage;
-import com.rubicell.model.statement.StatementJson;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +9,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.rubicell.attestation.TrustedKey;
 import com.rubicell.configuration.ClusterConfiguration;
+import com.rubicell.model.statement.StatementJson;
+import com.rubicell.model.statement.StatementPage;
+import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.node.cluster.ClusterDirectory;
 import com.rubicell.node.cluster.ClusterInitializer;
 import com.rubicell.node.cluster.LocalTopology;
@@ -27,6 +25,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -40,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class RotateKeyCommandTest {

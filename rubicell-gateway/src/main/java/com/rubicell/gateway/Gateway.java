@@ -103,7 +103,7 @@ public final class Gateway {
     delivery = new GatewayDelivery(environment, settings, leaderTracker, writes, gatewaySource);
     uploader = new ReadingUploader(environment, settings, leaderTracker, delivery, submitter);
     releaser = new QuarantineReleaser(this);
-    quarantine = new QuarantineClient(environment, leaderTracker, releaser);
+    quarantine = new QuarantineClient(environment, settings, leaderTracker, releaser);
     clocks = new BatteryClocks();
     environment.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(HELD_RETRY_MILLIS), submitter::retryHeldMessages);

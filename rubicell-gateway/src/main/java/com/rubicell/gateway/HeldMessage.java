@@ -19,6 +19,9 @@ final class HeldMessage {
   final boolean isBacklog;
   final long arrivalMillis;
 
+  /** A reading of a later second was early when it arrived, and keeps that rank. */
+  final long lastDueSecond;
+
   /** The readings that still wait, each with its battery number in place of its battery index. */
   ReadingColumns readings = new ReadingColumns();
 
@@ -37,11 +40,17 @@ final class HeldMessage {
   /** The submissions of this message's readings that are not yet committed. */
   int pendingSubmissionCount = 1;
 
-  HeldMessage(DeviceConnection connection, int packetId, boolean isBacklog, long nowMillis) {
+  HeldMessage(
+      DeviceConnection connection,
+      int packetId,
+      boolean isBacklog,
+      long nowMillis,
+      long lastDueSecond) {
     this.connection = connection;
     this.packetId = packetId;
     this.isBacklog = isBacklog;
     this.arrivalMillis = nowMillis;
+    this.lastDueSecond = lastDueSecond;
   }
 
   /** Returns the memory that the message occupies, in readings. */
@@ -67,7 +76,8 @@ final class HeldMessage {
               new QuarantinedReadings.Reading(
                   readings.getSecond(row),
                   readings.getEnergyJoules(row),
-                  readings.getInstructionIndex(row)));
+                  readings.getInstructionIndex(row),
+                  readings.getSecond(row) > lastDueSecond));
     }
     return List.copyOf(groupByNumber.values());
   }

@@ -52,9 +52,14 @@ final class QuarantineReleaser implements QuarantineClient.Listener {
 
   void completeSubmission(long token) {
     QuarantinedReadings submitted = submittedByToken.remove(token);
-    if (!submitted.readings().isEmpty()) {
+    if (submitted != null && !submitted.readings().isEmpty()) {
       gateway.quarantine.removeReadings(submitted);
     }
+  }
+
+  /** Leaves the readings in the quarantine, so that their stalled shard holds up no other. */
+  void abandonSubmission(long token) {
+    submittedByToken.remove(token);
   }
 
   private void lookUpBattery(QuarantineKey key, Consumer<Optional<BatteryEnrolment>> callback) {
@@ -86,7 +91,11 @@ final class QuarantineReleaser implements QuarantineClient.Listener {
   private boolean submitReading(BatteryEnrolment enrolment, Reading reading) {
     ReadingOutcome outcome =
         gateway.uploader.addReading(
-            enrolment, reading.second(), reading.energyJoules(), reading.instructionIndex());
+            enrolment,
+            reading.second(),
+            reading.energyJoules(),
+            reading.instructionIndex(),
+            reading.isEarly());
     return outcome == ReadingOutcome.QUEUED || outcome == ReadingOutcome.REFUSED;
   }
 

@@ -108,6 +108,7 @@ final class ReadingSubmitter implements UploadListener {
   private boolean isLive;
 
   private long journalSecond;
+  private long lastDueSecond;
 
   ReadingSubmitter(Gateway gateway) {
     this.gateway = gateway;
@@ -152,11 +153,12 @@ final class ReadingSubmitter implements UploadListener {
     if (isQueuedReport) {
       getSource().postponeSubscriptionTimeout();
     }
+    lastDueSecond = held == null ? computeLastDueSecond(isFirstTransmission) : held.lastDueSecond;
     gateway.uploader.beginSubmission(
         token,
         isBacklog || isQueuedReport,
         getSource().checksReasonCodes() && !isCutOff(),
-        computeLastDueSecond(isFirstTransmission));
+        lastDueSecond);
     Device device = getSource().getDevice();
     for (int row = 0; row < received.getReadingCount(); row++) {
       BatterySession session = device.findSessionByNumber(received.getBatteryIndex(row));
@@ -348,6 +350,10 @@ final class ReadingSubmitter implements UploadListener {
 
   @Override
   public boolean deferStalledReading(long token, boolean backlog) {
+    if (getConnectionId(token) == Gateway.NO_CONNECTION_ID) {
+      gateway.releaser.abandonSubmission(token);
+      return true;
+    }
     DeviceConnection connection = gateway.findConnection(getConnectionId(token));
     if (connection == null
         || !connection.getDevice().isHub
@@ -374,7 +380,8 @@ final class ReadingSubmitter implements UploadListener {
 
   private HeldMessage holdMessage() {
     if (held == null) {
-      held = new HeldMessage(getSource(), packetId, isBacklog, gateway.getTickMillis());
+      held =
+          new HeldMessage(getSource(), packetId, isBacklog, gateway.getTickMillis(), lastDueSecond);
       if (packetId != NO_PACKET_ID) {
         unansweredMessages.put(createMessageKey(getSource().id, packetId), held);
         getSource().responder.heldMessageCount++;
@@ -440,12 +447,8 @@ final class ReadingSubmitter implements UploadListener {
   long beginRelease(int sequenceNumber) {
     long token =
         createMessageKey(Gateway.NO_CONNECTION_ID, sequenceNumber & PACKET_ID_MASK) | BACKLOG_FLAG;
-    journalSecond = gateway.delivery.getJournalTimeMillis() / 1000;
     gateway.uploader.beginSubmission(
-        token,
-        /* backlog= */ true,
-        /* defersOnStall= */ true,
-        computeLastDueSecond(/* isFirstTransmission= */ false));
+        token, /* backlog= */ true, /* defersOnStall= */ true, /* lastDueSecond= */ Long.MAX_VALUE);
     return token;
   }
 

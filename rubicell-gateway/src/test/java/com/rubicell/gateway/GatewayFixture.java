@@ -22,6 +22,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OwnUseEntry;
+import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
 import com.rubicell.protocol.NodeId;
@@ -31,6 +32,7 @@ import com.rubicell.testkit.SimulatedEnvironment;
 import com.rubicell.testkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,14 +211,42 @@ final class GatewayFixture {
   /** Returns a list to which each later dispatch entry of {@code type} is added. */
   <E extends DispatchEntry> List<E> collectEntries(Class<E> type) {
     List<E> payloads = new ArrayList<>();
+    subscribeToJournal(
+        JournalIds.DISPATCH,
+        replicas.get(waitForDispatchLeader()).getNextIndex(),
+        entry ->
+            DispatchEntry.decode(entry)
+                .filter(type::isInstance)
+                .map(type::cast)
+                .ifPresent(payloads::add));
+    return payloads;
+  }
+
+  /** Returns a list to which the energy of each reading in any shard's batches is added. */
+  List<Integer> collectBatchedEnergies() {
+    List<Integer> energies = new ArrayList<>();
+    var batch = new ReadingBatch();
+    for (int shard = 0; shard < settings.meteringShardCount(); shard++) {
+      subscribeToJournal(
+          JournalIds.forShard(shard),
+          1,
+          entry -> {
+            if (entry.header().type() == ReadingBatch.ENTRY_TYPE) {
+              batch.decode(entry.payload(), settings.periodSeconds());
+              Arrays.stream(batch.getEnergyJoules(), 0, batch.getReadingCount())
+                  .forEach(energies::add);
+            }
+          });
+    }
+    return energies;
+  }
+
+  private void subscribeToJournal(int journalId, long firstIndex, Consumer<Entry> consumer) {
     var listener =
         new EntryListener() {
           @Override
           public void handleEntry(Entry entry) {
-            DispatchEntry.decode(entry)
-                .filter(type::isInstance)
-                .map(type::cast)
-                .ifPresent(payloads::add);
+            consumer.accept(entry);
           }
 
           @Override
@@ -226,9 +256,7 @@ final class GatewayFixture {
         };
     new JournalSubscriber(
             simulation.startNode(NodeId.parse("settler-" + subscriberCount++)), settings)
-        .subscribe(
-            JournalIds.DISPATCH, replicas.get(waitForDispatchLeader()).getNextIndex(), listener);
-    return payloads;
+        .subscribe(journalId, firstIndex, listener);
   }
 
   private <T> T awaitResult(Consumer<Consumer<T>> call) {

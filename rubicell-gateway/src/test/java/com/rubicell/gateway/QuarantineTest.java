@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readings of batteries that are not their hub's, from a hub that deletes them at any PUBACK. */
@@ -80,7 +81,6 @@ class QuarantineTest {
     fixture.pauseNodes(List.of(GatewayFixture.GATEWAY));
     replicas.forEach(replica -> fixture.restartReplica(replica, /* wallClockOffsetMillis= */ 0));
     Gateway second = fixture.startSecondGateway();
-    second.getUploader().trackShard(0);
 
     fixture.importRows(
         IntStream.range(0, batteryCount)
@@ -127,6 +127,53 @@ class QuarantineTest {
 
     assertEquals(1, countCommittedReadings(fixture.gateway));
     assertEquals(1, fixture.gateway.getUploader().getStatistics().refusedCount());
+    assertQuarantinedCount(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void countsTheTrueValueAndNotAnEarlyOne(boolean isStored, boolean precedesImport) {
+    List<Integer> energies = fixture.collectBatchedEnergies();
+    if (!isStored) {
+      fixture.cutOffQuarantine();
+    }
+    JsonClient hub = connectHub();
+    long second = fixture.getSecond() + 5;
+    hub.sendReport(formatReading("b4", second, 1));
+    hub.runSeconds(8);
+    if (precedesImport) {
+      hub.sendReport(formatReading("b4", second, 4000));
+      hub.runSeconds(1);
+    }
+
+    fixture.importRows(createRow("b4", "h1"));
+    hub.runSeconds(3);
+    if (!precedesImport) {
+      hub.sendReport(formatReading("b4", second, 4000));
+    }
+
+    fixture.simulation.runFor(Duration.ofSeconds(3L * fixture.settings.periodSeconds()));
+    assertEquals(List.of(4000), energies);
+    assertQuarantinedCount(0);
+  }
+
+  @Test
+  void releasesTheReadingsOfOneShardWhileAnotherIsDown() {
+    JsonClient hub = connectHub();
+    hub.sendReport(
+        List.of(formatReading("b1", oldSecond, 1), formatReading("b4", oldSecond, 1)).toString());
+    hub.expectPacket("PUBACK", QUARANTINED, "");
+    fixture.pauseNodes(fixture.settings.getMeteringReplicas(1));
+    fixture.importRows(createRow("b4", "h1"));
+    hub.runSeconds(3);
+    assertQuarantinedCount(2);
+
+    fixture.importRows(createRow("b1", "h1"));
+    hub.runSeconds(6);
+
+    assertQuarantinedCount(1);
+    fixture.resumeNodes(fixture.settings.getMeteringReplicas(1));
+    hub.runSeconds(6);
     assertQuarantinedCount(0);
   }
 

@@ -114,6 +114,16 @@ public final class ReadingUploader {
   /** Validates a reading of the present submission, and queues it if possible. */
   public ReadingOutcome addReading(
       ReadingEnrolment battery, long second, int energyJoules, long instructionIndex) {
+    return addReading(battery, second, energyJoules, instructionIndex, second > lastDueSecond);
+  }
+
+  /** As above, for a reading that arrived before the present submission. */
+  public ReadingOutcome addReading(
+      ReadingEnrolment battery,
+      long second,
+      int energyJoules,
+      long instructionIndex,
+      boolean isEarly) {
     ReadingRefusal refusal =
         validator.findRefusal(battery, second, energyJoules, instructionIndex, openJournalSecond);
     if (refusal != null) {
@@ -124,12 +134,7 @@ public final class ReadingUploader {
       return ReadingOutcome.SHARD_UNAVAILABLE;
     }
     queue.addReading(
-        battery.batteryIndex(),
-        second,
-        energyJoules,
-        instructionIndex,
-        openSlot,
-        second > lastDueSecond);
+        battery.batteryIndex(), second, energyJoules, instructionIndex, openSlot, isEarly);
     openReadingCount++;
     return ReadingOutcome.QUEUED;
   }

@@ -1,7 +1,10 @@
 package com.rubicell.metering.quarantine;
 
 import com.rubicell.consensus.LeaderTracker;
+import com.rubicell.journal.JournalIds;
+import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.Environment;
+import com.rubicell.protocol.NodeId;
 import com.rubicell.protocol.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's end of the {@link QuarantineStore}, with one request in flight. It sends nothing
- * until its {@link LeaderTracker} tracks {@link QuarantineChange#SHARD}.
+ * A gateway's end of the {@link QuarantineStore}, with one request in flight. A gateway that has
+ * had no battery tracks no shard's leader, so it sends its queries to every replica.
  */
 public final class QuarantineClient {
   /** Decides which quarantined readings to release. */
@@ -41,6 +44,7 @@ public final class QuarantineClient {
   private final Environment environment;
   private final LeaderTracker leaderTracker;
   private final Listener listener;
+  private final List<NodeId> replicas;
 
   // The content of the next request.
   private final List<Addition> additions = new ArrayList<>();
@@ -54,10 +58,15 @@ public final class QuarantineClient {
   private long sendNanos;
   private long listingNanos;
 
-  public QuarantineClient(Environment environment, LeaderTracker leaderTracker, Listener listener) {
+  public QuarantineClient(
+      Environment environment,
+      ClusterSettings settings,
+      LeaderTracker leaderTracker,
+      Listener listener) {
     this.environment = environment;
     this.leaderTracker = leaderTracker;
     this.listener = listener;
+    replicas = JournalIds.getReplicas(settings, QuarantineChange.JOURNAL_ID);
     // A random start keeps a response to an earlier run of this gateway from matching.
     nextRequestId = environment.getRandom().nextLong();
     listingNanos = environment.getMonotonicNanos();
@@ -86,7 +95,7 @@ public final class QuarantineClient {
     removed.add(readings);
   }
 
-  /** Asks for the key's oldest readings. A response that is already full omits them. */
+  /** Asks for the key's oldest readings. */
   public void requestReadings(QuarantineKey key) {
     requestedKeys.add(key);
   }
@@ -99,13 +108,15 @@ public final class QuarantineClient {
     }
     if (sent != null && nowNanos - sendNanos >= REPEAT_NANOS) {
       QuarantineRequest request = sent.request();
-      leaderTracker
-          .findLeader(QuarantineChange.JOURNAL_ID)
-          .ifPresent(
-              leader -> {
-                sendNanos = nowNanos;
-                environment.send(leader, request);
-              });
+      boolean isQuery = request.change().added().isEmpty();
+      for (NodeId replica :
+          leaderTracker
+              .findLeader(QuarantineChange.JOURNAL_ID)
+              .map(List::of)
+              .orElseGet(() -> isQuery ? environment.listReplicas(replicas) : List.of())) {
+        sendNanos = nowNanos;
+        environment.send(replica, request);
+      }
     }
   }
 

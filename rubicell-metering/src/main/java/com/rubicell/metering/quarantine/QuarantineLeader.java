@@ -14,6 +14,7 @@ public final class QuarantineLeader {
   /** Each listed key costs one lookup at the dispatch leader. */
   private static final int PAGE_KEY_COUNT = 512;
 
+  /** The keys share it equally, so that one whose readings must wait holds up no other. */
   private static final int MAX_REQUESTED_READING_COUNT = 16_384;
 
   private record PendingRequest(
@@ -78,7 +79,10 @@ public final class QuarantineLeader {
         new QuarantineResponse(
             request.requestId(),
             pending.fullHubIds(),
-            keys.stream().flatMap(key -> store.listReadings(List.of(key), 1).stream()).toList(),
-            store.listReadings(request.requestedKeys(), MAX_REQUESTED_READING_COUNT)));
+            store.listReadings(keys, 1),
+            store.listReadings(
+                request.requestedKeys(),
+                Math.ceilDiv(
+                    MAX_REQUESTED_READING_COUNT, Math.max(1, request.requestedKeys().size())))));
   }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param fullHubIds the hubs whose readings were left out of it, for lack of room
  * @param listedReadings the first reading of each key in the next page
- * @param requestedReadings the first readings of as many requested keys as fit
+ * @param requestedReadings the first readings of each requested key
  */
 @Since(7)
 @MessageId(681)

@@ -3,27 +3,36 @@ package com.rubicell.metering.quarantine;
 import static com.rubicell.metering.quarantine.QuarantinedReadings.KEY_OVERHEAD_READING_COUNT;
 
 import com.rubicell.metering.quarantine.QuarantinedReadings.Reading;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
  * The replicated readings that their hubs have deleted, but may not report yet. They count for
- * nothing here. The first value of each second stands.
+ * nothing here. It keeps every value of a second, because the first may be early or invalid.
  */
 public final class QuarantineStore {
-  /** About 80 MB of heap, and 20 MB of a snapshot. */
+  /** About 100 MB of heap, and 20 MB of a snapshot. */
   static final int MAX_SIZE = 1 << 20;
 
   static final int MAX_HUB_SIZE = MAX_SIZE / 2;
 
-  private final NavigableMap<QuarantineKey, NavigableSet<Reading>> readingsByKey = new TreeMap<>();
+  private static final Comparator<Reading> VALUE_ORDER =
+      Comparator.comparingLong(Reading::second)
+          .thenComparingInt(Reading::energyJoules)
+          .thenComparingLong(Reading::instructionIndex)
+          .thenComparing(Reading::isEarly);
+
+  /** Each reading has a number that ascends in the order of their arrival. */
+  private final NavigableMap<QuarantineKey, NavigableMap<Reading, Long>> readingsByKey =
+      new TreeMap<>();
+
+  private long arrivalCount;
 
   /** Each size is in readings, as is {@link QuarantinedReadings#computeSize}. */
   private final Map<String, Integer> sizeByHubId = new TreeMap<>();
@@ -49,18 +58,26 @@ public final class QuarantineStore {
         && sizeByHubId.getOrDefault(hubId, 0) < MAX_HUB_SIZE;
   }
 
-  /** Returns the oldest readings of {@code keys}, in their order, up to {@code maxCount} in all. */
-  List<QuarantinedReadings> listReadings(List<QuarantineKey> keys, int maxCount) {
-    var result = new ArrayList<QuarantinedReadings>();
-    int remainingCount = maxCount;
-    for (QuarantineKey key : keys) {
-      NavigableSet<Reading> readings = readingsByKey.get(key);
-      if (readings != null && remainingCount > 0) {
-        result.add(new QuarantinedReadings(key, readings.stream().limit(remainingCount).toList()));
-        remainingCount -= result.getLast().readings().size();
-      }
-    }
-    return result;
+  /**
+   * Returns up to {@code maxCount} of the oldest readings of each key that has any. Those of one
+   * second are in the order of their arrival.
+   */
+  List<QuarantinedReadings> listReadings(Collection<QuarantineKey> keys, int maxCount) {
+    return keys.stream()
+        .filter(readingsByKey::containsKey)
+        .map(
+            key ->
+                new QuarantinedReadings(
+                    key,
+                    Objects.requireNonNull(readingsByKey.get(key)).entrySet().stream()
+                        .limit(maxCount)
+                        .sorted(
+                            Comparator.<Map.Entry<Reading, Long>>comparingLong(
+                                    entry -> entry.getKey().second())
+                                .thenComparingLong(Map.Entry::getValue))
+                        .map(Map.Entry::getKey)
+                        .toList()))
+        .toList();
   }
 
   public void applyChange(QuarantineChange change) {
@@ -69,9 +86,7 @@ public final class QuarantineStore {
   }
 
   public List<QuarantinedReadings> captureSnapshot() {
-    return readingsByKey.entrySet().stream()
-        .map(entry -> new QuarantinedReadings(entry.getKey(), List.copyOf(entry.getValue())))
-        .toList();
+    return listReadings(readingsByKey.keySet(), Integer.MAX_VALUE);
   }
 
   public void restoreSnapshot(List<QuarantinedReadings> snapshot) {
@@ -82,11 +97,16 @@ public final class QuarantineStore {
   }
 
   private void updateReadings(QuarantinedReadings change, boolean isAddition) {
-    NavigableSet<Reading> readings =
-        readingsByKey.computeIfAbsent(
-            change.key(), _ -> new TreeSet<>(Comparator.comparingLong(Reading::second)));
+    NavigableMap<Reading, Long> readings =
+        readingsByKey.computeIfAbsent(change.key(), _ -> new TreeMap<>(VALUE_ORDER));
     int previousCount = readings.size();
-    change.readings().forEach(isAddition ? readings::add : readings::remove);
+    for (Reading reading : change.readings()) {
+      if (isAddition) {
+        readings.putIfAbsent(reading, arrivalCount++);
+      } else {
+        readings.remove(reading);
+      }
+    }
     int newCount = readingCount + readings.size() - previousCount;
     readingCount = newCount;
     String hubId = change.key().hubId();

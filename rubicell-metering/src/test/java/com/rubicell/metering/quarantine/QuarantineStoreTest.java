@@ -15,18 +15,21 @@ class QuarantineStoreTest {
   private final QuarantineStore store = new QuarantineStore();
 
   @Test
-  void keepsTheFirstValueOfEachSecondThroughASnapshot() {
-    addReadings(new QuarantinedReadings(KEY, List.of(new Reading(2, 20, 0), new Reading(1, 1, 7))));
-    addReadings(new QuarantinedReadings(KEY, List.of(new Reading(2, 99, 0))));
+  void keepsEachValueOfASecondInTheOrderOfArrivalThroughASnapshot() {
+    var first = new Reading(2, 99, 0, false);
+    var second = new Reading(2, 20, 0, false);
+    var older = new Reading(1, 1, 7, true);
+    addReadings(new QuarantinedReadings(KEY, List.of(first, older)));
+    addReadings(new QuarantinedReadings(KEY, List.of(second, first)));
     var restored = new QuarantineStore();
     restored.applyChange(new QuarantineChange(List.of(createReadings("h2", 5)), List.of()));
 
     restored.restoreSnapshot(store.captureSnapshot());
 
     assertEquals(
-        List.of(new QuarantinedReadings(KEY, List.of(new Reading(1, 1, 7), new Reading(2, 20, 0)))),
+        List.of(new QuarantinedReadings(KEY, List.of(older, first, second))),
         restored.captureSnapshot());
-    assertEquals(2, restored.getReadingCount());
+    assertEquals(3, restored.getReadingCount());
   }
 
   @Test
@@ -51,6 +54,6 @@ class QuarantineStoreTest {
   private static QuarantinedReadings createReadings(String hubId, int count) {
     return new QuarantinedReadings(
         new QuarantineKey(hubId, "b1"),
-        LongStream.range(0, count).mapToObj(second -> new Reading(second, 1, 0)).toList());
+        LongStream.range(0, count).mapToObj(second -> new Reading(second, 1, 0, false)).toList());
   }
 }

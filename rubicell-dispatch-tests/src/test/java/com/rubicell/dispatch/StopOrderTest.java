@@ -65,6 +65,15 @@ class StopOrderTest {
   }
 
   @Test
+  void passedCeaseDoesNotEndTheInstructionThatFollowsItsCancellation() {
+    cluster.awaitResult(submit(createSubmit(new CancellationRequest("c", issuedAtMillis, "stop"), "stop")));
+    assertInstanceOf(
+        Accepted.class, cluster.awaitResult(submit(createSubmit(createInstruction("last", "north"), "c"))));
+    fixture.submitRequest(fixture.createCease("stop", issuedAtMillis));
+    assertEquals(InstructionState.ACTIVE, fixture.fetchState("last"));
+  }
+
+  @Test
   void requestFromOverADayAheadGetsNoFinalRefusal() {
     long limitMillis = issuedAtMillis + EventStore.MAX_REFUSED_LEAD_MILLIS;
     var within = (Refused) fixture.submitRequest(fixture.createCease("within", limitMillis));
@@ -73,6 +82,9 @@ class StopOrderTest {
         (Refused) fixture.submitRequest(fixture.createCease("beyond", limitMillis + 1_000));
     assertEquals(RefusalReason.INVALID, beyond.reason());
     assertEquals(0, beyond.index());
+    var successor = submit(createSubmit(createInstruction("next", "north"), "beyond"));
+    assertEquals(
+        RefusalReason.PREDECESSOR_MISSING, ((Refused) cluster.awaitResult(successor)).reason());
   }
 
   @Test

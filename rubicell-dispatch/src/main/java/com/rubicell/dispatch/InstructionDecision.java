@@ -1,5 +1,7 @@
 package com.rubicell.dispatch;
 
+import com.rubicell.model.dispatch.OperatorRequest;
+import org.jspecify.annotations.Nullable;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
@@ -64,6 +66,9 @@ final class InstructionDecision {
   private final long timeMillis;
   private final boolean hasSpanRule;
   private final List<BookingPlanner> planners = new ArrayList<>();
+
+  /** The entry of the first stop that passed this request, once it has been looked up. */
+  private @Nullable Long passingIndex;
 
   /** What the decisions of one leadership read. */
   record Context(
@@ -208,7 +213,36 @@ final class InstructionDecision {
             submission,
             regionIndex,
             laterMillis ->
-                isOrderedBy(laterMillis, context.appended().getAcceptanceTime(regionIndex)));
+                isOrderedBy(laterMillis, context.appended().getAcceptanceTime(regionIndex))).or(() -> findFollowingInstruction(regionIndex));
+  }
+
+  /**
+   * A cease that a cancellation has passed still ends what precedes it. An instruction of its issue
+   * time that was accepted after that cancellation follows both.
+   */
+  private Optional<String> findFollowingInstruction(int regionIndex) {
+    OperatorRequest request = submission.instruction();
+    if (passingIndex == null) {
+      passingIndex =
+          schedule
+              .getIssueOrder()
+              .getPassedRequests()
+              .listPassingIds(request.instructionId(), request.issuedAtMillis())
+              .stream()
+              .mapToLong(context.appended()::findIndex)
+              .filter(index -> index > 0)
+              .min()
+              .orElse(Long.MAX_VALUE);
+    }
+    long afterIndex = passingIndex;
+    return afterIndex != Long.MAX_VALUE
+            && schedule.getLevels(regionIndex).stream()
+                .anyMatch(
+                    level ->
+                        level.issuedAtMillis() == request.issuedAtMillis()
+                            && level.instructionIndex() > afterIndex)
+        ? Optional.of("an instruction of the same issued_at after a stop that passed this request")
+        : Optional.empty();
   }
 
   /**

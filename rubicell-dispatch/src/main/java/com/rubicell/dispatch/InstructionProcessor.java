@@ -161,6 +161,26 @@ public final class InstructionProcessor {
     return isRepeatingDivision;
   }
 
+  /** Refuses, without an entry, a request that is too far ahead for a refusal to be kept. */
+  boolean refuseIfFarAhead(QueuedSubmission item, long timeMillis) {
+    boolean isFarAhead =
+        item.getIssuedAtMillis() > timeMillis + EventStore.MAX_REFUSED_LEAD_MILLIS
+            && !InstructionDecision.isTimelyStop(item.getSubmission(), log);
+    if (isFarAhead) {
+      item.getResponder()
+          .accept(
+              new DispatchReply.Refused(
+                  RefusalReason.INVALID,
+                  0,
+                  0,
+                  "issued_at "
+                      + Instant.ofEpochMilli(item.getIssuedAtMillis())
+                      + " is over 24 hours after journal time "
+                      + Instant.ofEpochMilli(timeMillis)));
+    }
+    return isFarAhead;
+  }
+
   /**
    * Decides a submission unless its id is decided, and answers it. {@code passedIds} are the
    * undecided requests that precede a stop, and must not run after it.
@@ -181,19 +201,6 @@ public final class InstructionProcessor {
                   .hasExpiredSince(request.issuedAtMillis() - MAX_CLOCK_LEAD_MILLIS))
           && !InstructionDecision.isTimelyStop(submission, log)) {
         responder.accept(new DispatchReply.OutcomeUnknown());
-        return Cost.ZERO;
-      }
-      if (request.issuedAtMillis() > timeMillis + EventStore.MAX_REFUSED_LEAD_MILLIS
-          && !InstructionDecision.isTimelyStop(submission, log)) {
-        responder.accept(
-            new DispatchReply.Refused(
-                RefusalReason.INVALID,
-                0,
-                0,
-                "issued_at "
-                    + Instant.ofEpochMilli(request.issuedAtMillis())
-                    + " is over 24 hours after journal time "
-                    + Instant.ofEpochMilli(timeMillis)));
         return Cost.ZERO;
       }
       var decision = new InstructionDecision(context, submission, requestDigest, timeMillis);

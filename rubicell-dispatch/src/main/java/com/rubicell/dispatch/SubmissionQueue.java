@@ -167,7 +167,7 @@ final class SubmissionQueue {
     Submit submission = item.getSubmission();
     // A ready predecessor gets no entry if its own precondition fails.
     if (!processor.hasEntry(item.getId())
-        && (!item.checkPrecondition() || refuseIfPredecessorIsMissing(item))) {
+        && (!item.checkPrecondition() || processor.refuseIfFarAhead(item, timeMillis) || refuseIfPredecessorIsMissing(item))) {
       return Cost.ZERO;
     }
     Set<String> passedIds = submission.isStop() ? collectMissingIds(submission) : new TreeSet<>();

@@ -11,6 +11,7 @@ import java.util.Optional;
 /**
  * An OpenADR event with its times resolved.
  *
+ * @param version its {@code modificationDateTime}
  * @param intervals one cycle, before repetition or truncation
  * @param isFrozen whether what was submitted for it stays, and nothing more is
  * @param end the time until which the intervals repeat, or at which they are truncated
@@ -20,6 +21,7 @@ record Event(
     String programId,
     long priority,
     Instant createdAt,
+    String version,
     List<Interval> intervals,
     Instant end,
     List<Model.ReportDescriptor> reportDescriptors,
@@ -47,7 +49,7 @@ record Event(
   record Interval(int id, TimeRange range, Map<String, List<Long>> wattsByType) {}
 
   Event freeze() {
-    return new Event(id, programId, priority, createdAt, intervals, end, reportDescriptors, true);
+    return new Event(id, programId, priority, createdAt, version, intervals, end, reportDescriptors, true);
   }
 
   static Optional<Instant> findLastEnd(List<Interval> intervals) {

@@ -67,6 +67,7 @@ record EventParser(
               message.programID(),
               Objects.requireNonNullElse(message.priority(), Long.MAX_VALUE),
               createdAt,
+              message.modificationDateTime(),
               intervals,
               isZero(message.duration()) || intervals.isEmpty()
                   ? Event.findLastEnd(intervals).orElse(createdAt)

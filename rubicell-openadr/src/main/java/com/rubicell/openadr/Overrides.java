@@ -30,9 +30,9 @@ record Overrides(String clientIdPrefix) {
         || causeId.startsWith(Instruction.RESTORE_ID_PREFIX)) {
       return Optional.empty();
     }
-    boolean keepsStart = span.path("start_at").equals(status.path("start_at"));
+    boolean hasLostEnd = span.has("end_at") && !span.path("end_at").equals(status.path("end_at"));
     return Optional.of(
-        Instant.parse((keepsStart ? span.path("end_at") : status.path("start_at")).asText()));
+        Instant.parse((hasLostEnd ? span.path("end_at") : status.path("start_at")).asText()));
   }
 
   /** Returns a new id for the cancellation of a booking that is overridden from {@code start}. */

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class RegionReconciler implements Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(RegionReconciler.class);
   private static final int MAX_ROUND_COUNT = 16;
+  private static final int MAX_OUT_OF_ORDER_COUNT = 4;
 
   /** The refusals that concern the time of a submission, and not its content. */
   private static final Set<String> TRANSIENT_REASONS =
@@ -44,6 +45,7 @@ final class RegionReconciler implements Reconciler {
   /** By segment of the effective schedule, so one whose range changes is tried again. */
   private final Map<Segment, Refusal> refusalsBySegment = new HashMap<>();
 
+  private final Map<String, String> versionsByEventId = new HashMap<>();
   private final Map<String, Instant> overrideStartsByIdPrefix = new HashMap<>();
 
   RegionReconciler(AdapterConfiguration configuration, OperatorClient client, String regionId) {
@@ -60,6 +62,8 @@ final class RegionReconciler implements Reconciler {
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       var view = new ScheduleView(client, regionId);
       List<Event> events = source.fetchEvents();
+      versionsByEventId.clear();
+      events.forEach(event -> versionsByEventId.put(event.id(), event.version()));
       Instant now = Instant.now();
       List<Segment> segments = Segment.computeEffectiveSchedule(events, Event.SETPOINT, now);
       Map<String, List<Segment>> segmentsByIdPrefix =
@@ -142,9 +146,9 @@ final class RegionReconciler implements Reconciler {
     for (ScheduledSpan span : view.getSpans()) {
       String id = span.instructionId();
       boolean isCancelled = plan.cancelledIds().contains(id);
-      var range = new TimeRange(span.startAt(), span.endAt());
+      TimeRange range = ScheduleView.getRange(span);
       if (!isCancelled
-          && plan.bookings().stream().allMatch(part -> part.range().intersect(range).isEmpty())) {
+          && plan.bookings().stream().noneMatch(part -> part.range().overlaps(range))) {
         continue;
       }
       Optional<Instant> overrideStart =
@@ -163,6 +167,7 @@ final class RegionReconciler implements Reconciler {
       Segment part, Segment segment, ScheduleView view, Runnable acceptanceListener)
       throws IOException, InterruptedException {
     String idPrefix = getIdPrefix(part);
+    int outOfOrderCount = 0;
     for (int number = 0;
         !refusalsBySegment.containsKey(segment)
             && !part.range().end().isAfter(getOverrideStart(part));
@@ -171,7 +176,7 @@ final class RegionReconciler implements Reconciler {
       Optional<InstructionStatus> status = number == 0 ? Optional.empty() : client.fetchStatus(id);
       boolean isNewOutcome = false;
       if (status.isEmpty()) {
-        Instant issuedAt = view.fetchIssueTime(clientIdPrefix).orElse(null);
+        Instant issuedAt = view.fetchIssueTime(part.range()).orElse(null);
         if (issuedAt == null) {
           return false;
         }
@@ -180,6 +185,7 @@ final class RegionReconciler implements Reconciler {
                 client.submit(part.createInstruction(id, issuedAt, regionId, getPrice(part))));
         if (result.status() == InstructionResult.Status.ACCEPTED) {
           acceptanceListener.run();
+          view.addBooking(id);
           LOG.info(
               "event {}: booked {} W in {} from {} to {} as {}",
               part.eventId(),
@@ -191,8 +197,12 @@ final class RegionReconciler implements Reconciler {
           return true;
         }
         if (result.getReason().equals("out_of_order")) {
-          // Another caller has a newer view, so the next round reads the schedule again.
-          return false;
+          // Another caller has issued something since, which may not concern this part.
+          view.expireReadTime();
+          if (++outOfOrderCount == MAX_OUT_OF_ORDER_COUNT) {
+            return false;
+          }
+          continue;
         }
         if (TRANSIENT_REASONS.contains(result.getReason())
             || !result.body().path("final").asBoolean()) {
@@ -225,7 +235,7 @@ final class RegionReconciler implements Reconciler {
 
   /**
    * A refusal's status has no span. So a new one is cancelled, which changes nothing, under an id
-   * that tells any instance which segment was refused.
+   * that tells any instance which segment and version of the event was refused.
    */
   private void recordRefusal(Segment segment, String id, JsonNode status, boolean isNewOutcome)
       throws IOException, InterruptedException {
@@ -236,7 +246,7 @@ final class RegionReconciler implements Reconciler {
     String recordId =
         clientIdPrefix
             + "refused-"
-            + Ids.computeHash(id, segment.range().start(), segment.range().end());
+            + Ids.computeHash(id, segment.range().start(), segment.range().end(), versionsByEventId.get(segment.eventId()));
     if (isNewOutcome) {
       cancelInstruction(id, recordId, () -> {});
     }

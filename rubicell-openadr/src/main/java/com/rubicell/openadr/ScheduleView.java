@@ -1,5 +1,8 @@
 package com.rubicell.openadr;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.ScheduledSpan;
 import java.io.IOException;
@@ -20,6 +23,8 @@ final class ScheduleView {
   private final OperatorClient client;
   private final String regionId;
   private final List<ScheduledSpan> spans;
+  private final Set<String> bookedIds = new HashSet<>();
+  private List<TimeRange> newRanges = List.of();
   private Instant readTime = Instant.now();
 
   ScheduleView(OperatorClient client, String regionId) throws IOException {
@@ -36,20 +41,43 @@ final class ScheduleView {
     return spans.stream().anyMatch(span -> span.instructionId().equals(instructionId));
   }
 
+  /** Records a booking that was made from this view. */
+  void addBooking(String instructionId) {
+    bookedIds.add(instructionId);
+  }
+
+  /** Makes the next booking read the schedule again, as after a refusal for its issue time. */
+  void expireReadTime() {
+    readTime = Instant.EPOCH;
+  }
+
   /**
-   * Returns the issue time for a booking, or empty if the region has a new instruction whose id
-   * does not start with {@code clientIdPrefix}.
+   * Returns the issue time for a booking of {@code range}, or empty if a new instruction overlaps it,
+   * or a span that it would cut.
    */
-  Optional<Instant> fetchIssueTime(String clientIdPrefix) throws IOException {
+  Optional<Instant> fetchIssueTime(TimeRange range) throws IOException {
     Instant now = Instant.now();
     if (now.isAfter(readTime.plus(MAX_AGE))) {
-      if (client.fetchSchedule(regionId).stream()
-          .map(ScheduledSpan::instructionId)
-          .anyMatch(id -> !id.startsWith(clientIdPrefix) && !containsId(id))) {
-        return Optional.empty();
-      }
+      newRanges =
+          client.fetchSchedule(regionId).stream()
+              .filter(
+                  span ->
+                      !containsId(span.instructionId())
+                          && !bookedIds.contains(span.instructionId()))
+              .map(ScheduleView::getRange)
+              .toList();
       readTime = now;
     }
+    if (Stream.concat(
+            Stream.of(range),
+            spans.stream().map(ScheduleView::getRange).filter(range::overlaps))
+        .anyMatch(affected -> newRanges.stream().anyMatch(affected::overlaps))) {
+      return Optional.empty();
+    }
     return Optional.of(readTime.truncatedTo(ChronoUnit.MILLIS));
+  }
+
+  static TimeRange getRange(ScheduledSpan span) {
+    return new TimeRange(span.startAt(), span.endAt());
   }
 }

@@ -20,6 +20,10 @@ record TimeRange(Instant start, Instant end) {
     return !time.isBefore(start) && time.isBefore(end);
   }
 
+  boolean overlaps(TimeRange other) {
+    return !intersect(other).isEmpty();
+  }
+
   Duration getDuration() {
     return Duration.between(start, end);
   }

@@ -1,5 +1,6 @@
 package com.rubicell.openadr;
 
+import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -36,6 +37,15 @@ class EventTest {
             .listSegments(Event.SETPOINT, NOW)
             .getFirst();
     assertEquals(whole.withRange(new TimeRange(NOW, NOW.plusSeconds(600))), truncated);
+  }
+
+  @Test
+  void overrideOfABookingThatLostBothEndsStartsAtItsNewEnd() throws Exception {
+    JsonNode status =
+        parseJson(
+            "{'start_at': '%s', 'end_at': '%s', 'spans': [{'start_at': '%s', 'end_at': '%s', 'cut_by': {'instruction_id': 'cease'}}]}"
+                .formatted(NOW, NOW.plusSeconds(1200), NOW.plusSeconds(60), NOW.plusSeconds(900)));
+    assertEquals(Optional.of(NOW.plusSeconds(900)), new Overrides("oadr-").findStart(status));
   }
 
   @Test

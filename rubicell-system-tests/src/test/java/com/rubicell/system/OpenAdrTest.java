@@ -1,5 +1,7 @@
 package com.rubicell.system;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.UUID;
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -50,7 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two {@code rubicell openadr} processes follow one server, as docs/openadr.md describes. */
 class OpenAdrTest {
   private static final List<String> REGION_IDS =
-      List.of("north", "south", "east", "west", "inner", "resumed", "stopped");
+      List.of("north", "south", "east", "west", "inner", "resumed", "stopped", "stream");
   private static final List<Process> ADAPTERS = new ArrayList<>();
 
   @TempDir static Path directory;
@@ -210,6 +212,39 @@ class OpenAdrTest {
           operator, OperatorInstruction.createCease("end-" + id, Instant.now(), List.of("north")));
       waitForSchedule("north", start);
     }
+  }
+
+  @Test
+  void booksAlthoughAnUnrelatedInstructionIsAcceptedDuringEveryListing() throws Exception {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(3600);
+    var isStreaming = new AtomicBoolean(true);
+    sendInstructionDuringListings(isStreaming);
+    try {
+      putSetpoint("beside", "stream", 1, start, 60, "-2");
+      waitUntil(
+          "the event is booked",
+          () ->
+              operator.fetchSchedule("stream").stream()
+                  .anyMatch(span -> span.startAt().equals(start)));
+    } finally {
+      isStreaming.set(false);
+    }
+  }
+
+  private static void sendInstructionDuringListings(AtomicBoolean isStreaming) {
+    server.runBeforeNextListing(
+        "stream",
+        () -> {
+          if (isStreaming.get()) {
+            assertDoesNotThrow(
+                () ->
+                    TestCluster.submitUntilFinal(
+                        operator,
+                        OperatorInstruction.createConstant(
+                            UUID.randomUUID().toString(), Instant.now(), List.of("stream"), BigDecimal.ONE, 1000, 5)));
+            sendInstructionDuringListings(isStreaming);
+          }
+        });
   }
 
   @Test

@@ -56,6 +56,17 @@ public final class PassedRequests {
                     : !submission.collectPredecessorIds().contains(ceaseId));
   }
 
+  /** Returns the ids of the stops that were decided before a request of that id and issue time. */
+  public List<String> listPassingIds(String instructionId, long issuedAtMillis) {
+    return !isPassed(instructionId, issuedAtMillis)
+        ? List.of()
+        : overtakesByIssueMillis.tailMap(issuedAtMillis).values().stream()
+            .flatMap(List::stream)
+            .filter(overtake -> overtake.afterId().equals(instructionId))
+            .map(Overtake::instructionId)
+            .toList();
+  }
+
   /** Returns the last cease of that issue time that passed a request in the region. */
   Optional<String> findCeaseId(int regionIndex, long issuedAtMillis) {
     return Optional.ofNullable(

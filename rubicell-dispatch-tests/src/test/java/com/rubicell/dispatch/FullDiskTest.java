@@ -75,7 +75,8 @@ class FullDiskTest {
             Optional.of("export"),
             100,
             List.of("export"),
-            Optional.empty()),
+            Optional.empty(),
+            /* precedesTarget= */ false),
         cancellation::complete);
     assertRefused(RefusalReason.OVERLOADED, fixture.awaitResult(first));
     assertRefused(RefusalReason.UNKNOWN_INSTRUCTION, fixture.awaitResult(cancellation));

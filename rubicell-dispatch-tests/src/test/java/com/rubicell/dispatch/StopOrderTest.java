@@ -66,9 +66,11 @@ class StopOrderTest {
 
   @Test
   void passedCeaseDoesNotEndTheInstructionThatFollowsItsCancellation() {
-    cluster.awaitResult(submit(createSubmit(new CancellationRequest("c", issuedAtMillis, "stop"), "stop")));
+    cluster.awaitResult(
+        submit(createSubmit(new CancellationRequest("c", issuedAtMillis, "stop"), "stop")));
     assertInstanceOf(
-        Accepted.class, cluster.awaitResult(submit(createSubmit(createInstruction("last", "north"), "c"))));
+        Accepted.class,
+        cluster.awaitResult(submit(createSubmit(createInstruction("last", "north"), "c"))));
     fixture.submitRequest(fixture.createCease("stop", issuedAtMillis));
     assertEquals(InstructionState.ACTIVE, fixture.fetchState("last"));
   }

@@ -233,7 +233,8 @@ class SubmissionOrderTest {
               Optional.of("lost"),
               3_000,
               ids.subList(i - i % 200, i),
-              Optional.empty()),
+              Optional.empty(),
+              /* precedesTarget= */ false),
           _ -> {});
     }
     sentIdCount.set(0);
@@ -449,7 +450,8 @@ class SubmissionOrderTest {
             Optional.of(afterId).filter(id -> !id.isEmpty()),
             timeoutMillis,
             List.of(precedingIds),
-            Optional.empty()),
+            Optional.empty(),
+            /* precedesTarget= */ false),
         outcome::complete);
     cluster.runForMillis(5);
     return outcome;

@@ -1,7 +1,5 @@
 package com.rubicell.dispatch;
 
-import com.rubicell.model.dispatch.OperatorRequest;
-import org.jspecify.annotations.Nullable;
 import com.rubicell.dispatch.delivery.leader.DeliveryCoordinator;
 import com.rubicell.dispatch.fleet.Direction;
 import com.rubicell.dispatch.fleet.Fleet;
@@ -24,6 +22,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.EnergyDeficit;
 import com.rubicell.model.dispatch.Instruction;
 import com.rubicell.model.dispatch.InstructionRequest;
+import com.rubicell.model.dispatch.OperatorRequest;
 import com.rubicell.model.dispatch.ProfilePoints;
 import com.rubicell.model.dispatch.Refusal;
 import com.rubicell.model.dispatch.RefusalReason;
@@ -41,6 +40,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the entry that accepts or refuses one submission. It changes no state. */
 final class InstructionDecision {
@@ -213,7 +213,8 @@ final class InstructionDecision {
             submission,
             regionIndex,
             laterMillis ->
-                isOrderedBy(laterMillis, context.appended().getAcceptanceTime(regionIndex))).or(() -> findFollowingInstruction(regionIndex));
+                isOrderedBy(laterMillis, context.appended().getAcceptanceTime(regionIndex)))
+        .or(() -> findFollowingInstruction(regionIndex));
   }
 
   /**

@@ -3,6 +3,7 @@ package com.rubicell.dispatch;
 import com.rubicell.dispatch.InstructionProcessor.Cost;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest.Submit;
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.RefusalReason;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -137,6 +138,9 @@ final class SubmissionQueue {
 
   private SequencedSet<String> collectMissingIds(Submit submission) {
     SequencedSet<String> ids = submission.collectRequiredIds();
+    if (submission.instruction() instanceof CancellationRequest request) {
+      ids.add(request.targetId());
+    }
     ids.removeIf(this::isOrdered);
     return ids;
   }
@@ -167,7 +171,9 @@ final class SubmissionQueue {
     Submit submission = item.getSubmission();
     // A ready predecessor gets no entry if its own precondition fails.
     if (!processor.hasEntry(item.getId())
-        && (!item.checkPrecondition() || processor.refuseIfFarAhead(item, timeMillis) || refuseIfPredecessorIsMissing(item))) {
+        && (!item.checkPrecondition()
+            || processor.refuseIfFarAhead(item, timeMillis)
+            || refuseIfPredecessorIsMissing(item))) {
       return Cost.ZERO;
     }
     Set<String> passedIds = submission.isStop() ? collectMissingIds(submission) : new TreeSet<>();

@@ -49,7 +49,8 @@ record Event(
   record Interval(int id, TimeRange range, Map<String, List<Long>> wattsByType) {}
 
   Event freeze() {
-    return new Event(id, programId, priority, createdAt, version, intervals, end, reportDescriptors, true);
+    return new Event(
+        id, programId, priority, createdAt, version, intervals, end, reportDescriptors, true);
   }
 
   static Optional<Instant> findLastEnd(List<Interval> intervals) {

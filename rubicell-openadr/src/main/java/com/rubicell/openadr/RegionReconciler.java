@@ -246,7 +246,11 @@ final class RegionReconciler implements Reconciler {
     String recordId =
         clientIdPrefix
             + "refused-"
-            + Ids.computeHash(id, segment.range().start(), segment.range().end(), versionsByEventId.get(segment.eventId()));
+            + Ids.computeHash(
+                id,
+                segment.range().start(),
+                segment.range().end(),
+                Objects.requireNonNull(versionsByEventId.get(segment.eventId())));
     if (isNewOutcome) {
       cancelInstruction(id, recordId, () -> {});
     }

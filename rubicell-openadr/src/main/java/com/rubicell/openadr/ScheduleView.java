@@ -1,16 +1,16 @@
 package com.rubicell.openadr;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import com.rubicell.client.operator.OperatorClient;
 import com.rubicell.client.operator.ScheduledSpan;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A region's spans, and the time from which they are known. A booking with that time as its {@code
@@ -52,8 +52,8 @@ final class ScheduleView {
   }
 
   /**
-   * Returns the issue time for a booking of {@code range}, or empty if a new instruction overlaps it,
-   * or a span that it would cut.
+   * Returns the issue time for a booking of {@code range}, or empty if a new instruction overlaps
+   * it, or a span that it would cut.
    */
   Optional<Instant> fetchIssueTime(TimeRange range) throws IOException {
     Instant now = Instant.now();
@@ -69,8 +69,7 @@ final class ScheduleView {
       readTime = now;
     }
     if (Stream.concat(
-            Stream.of(range),
-            spans.stream().map(ScheduleView::getRange).filter(range::overlaps))
+            Stream.of(range), spans.stream().map(ScheduleView::getRange).filter(range::overlaps))
         .anyMatch(affected -> newRanges.stream().anyMatch(affected::overlaps))) {
       return Optional.empty();
     }

@@ -1,7 +1,5 @@
 package com.rubicell.system;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.UUID;
 import static com.rubicell.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -39,6 +37,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
@@ -241,7 +241,12 @@ class OpenAdrTest {
                     TestCluster.submitUntilFinal(
                         operator,
                         OperatorInstruction.createConstant(
-                            UUID.randomUUID().toString(), Instant.now(), List.of("stream"), BigDecimal.ONE, 1000, 5)));
+                            UUID.randomUUID().toString(),
+                            Instant.now(),
+                            List.of("stream"),
+                            BigDecimal.ONE,
+                            1000,
+                            5)));
             sendInstructionDuringListings(isStreaming);
           }
         });

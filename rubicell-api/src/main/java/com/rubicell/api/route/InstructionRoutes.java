@@ -14,6 +14,7 @@ import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchEvent;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchRequest;
+import com.rubicell.model.dispatch.CancellationRequest;
 import com.rubicell.model.dispatch.Fields;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.OperatorRequest;
@@ -210,7 +211,12 @@ public final class InstructionRoutes {
       int index = i;
       // The batch's order prevails over an after or cancel that names a later element.
       Optional<String> afterId = submissions.get(i).afterId().filter(id -> ids.indexOf(id) < index);
-      submissions.set(i, submissions.get(i).withPredecessors(afterId, ids.subList(0, i)));
+      DispatchRequest.Submit element =
+          submissions.get(i).withPredecessors(afterId, ids.subList(0, i));
+      boolean precedesTarget =
+          element.instruction() instanceof CancellationRequest cancellation
+              && ids.indexOf(cancellation.targetId()) > i;
+      submissions.set(i, precedesTarget ? element.withLaterTarget() : element);
     }
     return submissions;
   }

@@ -24,7 +24,7 @@ class InstructionBatchTest {
         """),
             "operator:test");
     assertEquals(
-        List.of(List.of(), List.of("a", "x"), List.of("a", "b", "y")),
+        List.of(List.of(), List.of("a", "x"), List.of("a", "b", "y", "x")),
         batch.stream().map(element -> List.copyOf(element.collectPredecessorIds())).toList());
     assertEquals(3000, batch.getLast().afterTimeoutMillis());
   }

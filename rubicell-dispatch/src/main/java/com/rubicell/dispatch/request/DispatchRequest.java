@@ -28,6 +28,7 @@ public sealed interface DispatchRequest
    * @param afterTimeoutMillis how long the leader waits for that instruction to arrive
    * @param precedingIds the ids of all earlier elements of its batch, in order
    * @param clientSequence orders it among its client's requests of the same issue time
+   * @param precedesTarget whether it cancels a later element of its batch, which it must not await
    */
   record Submit(
       String caller,
@@ -35,7 +36,8 @@ public sealed interface DispatchRequest
       Optional<String> afterId,
       int afterTimeoutMillis,
       @Since(3) List<String> precedingIds,
-      @Since(6) Optional<ClientSequence> clientSequence)
+      @Since(6) Optional<ClientSequence> clientSequence,
+      @Since(7) boolean precedesTarget)
       implements DispatchRequest {
     public static final int DEFAULT_AFTER_TIMEOUT_MILLIS = 100;
     public static final int MAX_AFTER_TIMEOUT_MILLIS = 3000;
@@ -53,17 +55,34 @@ public sealed interface DispatchRequest
         OperatorRequest instruction,
         Optional<String> afterId,
         int afterTimeoutMillis) {
-      this(caller, instruction, afterId, afterTimeoutMillis, List.of(), Optional.empty());
+      this(caller, instruction, afterId, afterTimeoutMillis, List.of(), Optional.empty(), false);
     }
 
     public Submit withPredecessors(Optional<String> newAfterId, List<String> newPrecedingIds) {
       return new Submit(
-          caller, instruction, newAfterId, afterTimeoutMillis, newPrecedingIds, clientSequence);
+          caller,
+          instruction,
+          newAfterId,
+          afterTimeoutMillis,
+          newPrecedingIds,
+          clientSequence,
+          precedesTarget);
     }
 
     public Submit withSequence(Optional<ClientSequence> newSequence) {
       return new Submit(
-          caller, instruction, afterId, afterTimeoutMillis, precedingIds, newSequence);
+          caller,
+          instruction,
+          afterId,
+          afterTimeoutMillis,
+          precedingIds,
+          newSequence,
+          precedesTarget);
+    }
+
+    public Submit withLaterTarget() {
+      return new Submit(
+          caller, instruction, afterId, afterTimeoutMillis, precedingIds, clientSequence, true);
     }
 
     /** Returns whether sequences order this submission and {@code other}. */
@@ -94,7 +113,7 @@ public sealed interface DispatchRequest
     public SequencedSet<String> collectPredecessorIds() {
       var ids = new LinkedHashSet<>(precedingIds);
       afterId.ifPresent(ids::add);
-      if (instruction instanceof CancellationRequest cancellation) {
+      if (instruction instanceof CancellationRequest cancellation && !precedesTarget) {
         ids.add(cancellation.targetId());
       }
       ids.remove(instruction.instructionId());

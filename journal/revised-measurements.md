@@ -27,7 +27,8 @@ The readings' sum alone would drop the batteries that never report, and those th
 Offline entries explain that difference battery by battery, and the rest is shared equally. The result is exact once every unlisted battery has reported. Until then it is off by as much as the unlisted late batteries
 differ from the unlisted silent ones, which include those that joined after the measured seconds. A meter correction of a battery that has no reading there, or was in an instructed region, changes nothing.
 
-I first took every offline entry of the measured period. A battery that has never connected is listed with 0 W, and the leader adds its first value later, which the revision would have dropped.
+I first took every offline entry at its word. But 0 W stands both for a battery that has never connected, whose first value the leader adds later, and for one whose own use the leader has dropped.
+A revision would have lost the former's part, and brought the latter's back. Whether the battery reports in the instructed period tells them apart.
 
 ## What it costs
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import com.rubicell.model.dispatch.MeasuredBaseline;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.model.dispatch.MeasurementRevision;
+import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.dispatch.MeterCorrectionProposal.Row;
 import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.reading.ReadingBatchBuilder;
@@ -17,6 +18,7 @@ import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.vectors.WorkedExamples;
+import com.rubicell.verifier.replay.ProposalPreview;
 import com.rubicell.verifier.replay.SettledStatement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,10 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three homes are measured in the first period, and instructed for the first minute of a later
@@ -93,6 +97,71 @@ class MeasurementRevisionTest {
       assertEquals(0, statement.netPence());
       verifyBundles(false);
     }
+  }
+
+  /** Battery 0 idles behind a meter that shows half of the energy, and battery 1 delivers 3 kW. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void previewsTheChangeOfTheBaseline(int periodCount) throws IOException {
+    startJournals(5);
+    appendTimelyReadings(2000, 0, 0);
+    instructRegion(2000, 5000, 2000, 3000, 0);
+    assertEquals(180, settleUntilStable().netPence());
+    var rows =
+        List.of(
+            new Row("battery-0", START_SECOND, START_SECOND + 1800L * periodCount, 2_000_000, 0));
+    MeterCorrectionProposal proposal = journals.appendMeterCorrection(PERIOD, "c1", rows);
+    if (periodCount == 2) {
+      journals.appendMeterCorrection(instructedPeriod, "c1", rows);
+    }
+
+    long previewPence = previewChangePence(proposal);
+
+    assertEquals(180 + previewPence, settleUntilStable().netPence());
+    assertEquals(-120, previewPence);
+    assertEquals(previewPence, previewChangePence(proposal));
+  }
+
+  /**
+   * Battery 2 exported 1 kW in the measured seconds, and the leader has dropped its own use since.
+   * The late readings of battery 1 must not bring it back, but its own readings do.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, false, 2500", "false, true, 3000"})
+  void countsABatteryWithoutOwnUseOnlyIfItReportsInThePeriod(
+      boolean isOtherLate, boolean hasReturned, long expectedWatts) throws IOException {
+    startJournals(5);
+    for (int second = 0; second < IDLE_SECOND_COUNT; second++) {
+      var batch = new ReadingBatchBuilder();
+      for (int battery : isOtherLate ? new int[] {0, 2} : new int[] {0, 1, 2}) {
+        batch.addReading(battery, second, 1000, 0);
+      }
+      journals.advanceTime(1000 * (START_SECOND + second) + 1500);
+      journals.appendReadings(0, PERIOD, batch.encode());
+    }
+    if (isOtherLate) {
+      appendLateReadings(1, 1500);
+    }
+    journals.appendEntry(
+        new OfflineBatteries(CALLER, instructedPeriod, new int[] {2}, new int[] {0}));
+    instructRegion(2000, 5000, hasReturned ? new int[] {1000, 1000, 1000} : new int[] {1000, 1000});
+
+    assertEquals(expectedWatts, getBaselineWatts(settleUntilStable()));
+  }
+
+  /** Battery 2 first connects after the measured seconds, and the leader adds its 700 W. */
+  @Test
+  void keepsTheOwnUseOfABatteryThatConnectedLater() throws IOException {
+    startJournals(5);
+    journals.appendEntry(
+        new OfflineBatteries(CALLER, instructedPeriod, new int[] {2}, new int[] {0}));
+    journals.appendEntry(
+        new OfflineBatteries(CALLER, PERIOD, new int[] {1, 2}, new int[] {1000, 0}));
+    appendTimelyReadings(1000);
+    appendLateReadings(1, 1500);
+    instructRegion(2700, 5000, 1000, 1500, 700);
+
+    assertEquals(3200, getBaselineWatts(settleUntilStable()));
   }
 
   /** The leader assumed 500 W for battery 1, which never reports, and 1,500 W for battery 2. */
@@ -205,6 +274,16 @@ class MeasurementRevisionTest {
       settler.writeBundle(settled, directory.resolve("bundles"));
       latestByPeriod.put(settled.statement().period(), settled.statement());
     }
+  }
+
+  private long previewChangePence(MeterCorrectionProposal proposal) {
+    return ProposalPreview.computeChangePence(
+        proposal,
+        instructedPeriod,
+        period ->
+            Optional.ofNullable(latestByPeriod.get(period))
+                .map(latest -> directory.resolve("bundles/" + period + "-r" + latest.revision())),
+        1);
   }
 
   private Statement getInstructedStatement() {

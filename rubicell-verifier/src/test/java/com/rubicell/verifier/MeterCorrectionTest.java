@@ -18,7 +18,7 @@ import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
 import com.rubicell.vectors.WorkedExamples;
 import com.rubicell.verifier.bundle.SealFiles;
-import com.rubicell.verifier.replay.BundleReplay;
+import com.rubicell.verifier.replay.ProposalPreview;
 import com.rubicell.verifier.replay.SettledStatement;
 import com.rubicell.verifier.replay.StoreSettlement;
 import java.io.IOException;
@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,9 +50,8 @@ class MeterCorrectionTest {
     startJournals(4);
     appendReadings(0, 60);
     assertEquals(120, settlePeriod().netPence());
-    var replay = new BundleReplay(lastBundle, 1);
     var proposal = new MeterCorrectionProposal(CALLER, "c1", "faulty meter", List.of(DOUBLING));
-    assertEquals(120, replay.previewChangePence(replay.replayStatement(), proposal));
+    assertEquals(120, previewChangePence(proposal));
 
     journals.appendMeterCorrection(PERIOD, "c1", List.of(DOUBLING));
     Statement revision = settlePeriod();
@@ -63,8 +63,7 @@ class MeterCorrectionTest {
             120_000,
             120),
         revision.regions().getFirst().meterCorrections());
-    replay = new BundleReplay(lastBundle, 1);
-    assertEquals(120, replay.previewChangePence(replay.replayStatement(), proposal));
+    assertEquals(120, previewChangePence(proposal));
     verifyBundles("revision 1");
     String readings =
         VerifierRun.runCommand("explain", lastBundle, "--battery", "battery-0", "--csv").output();
@@ -187,6 +186,10 @@ class MeterCorrectionTest {
       last = settled.statement();
     }
     return Objects.requireNonNull(last);
+  }
+
+  private long previewChangePence(MeterCorrectionProposal proposal) {
+    return ProposalPreview.computeChangePence(proposal, PERIOD, _ -> Optional.of(lastBundle), 1);
   }
 
   private int countChangedBatteries() throws IOException {

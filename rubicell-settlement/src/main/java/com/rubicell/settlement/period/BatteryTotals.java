@@ -11,7 +11,7 @@ public record BatteryTotals(
   public static final BatteryTotals EMPTY =
       new BatteryTotals(new long[0], new long[0], new long[0], false);
 
-  int getReadingCount(int battery) {
+  public int getReadingCount(int battery) {
     return ReadingWord.getCount(words[battery]);
   }
 

@@ -49,6 +49,7 @@ public final class MarketInputs {
   private final boolean hasBaselineRule;
   private final boolean hasOwnUseRule;
   private final List<RegionSchedule> schedules;
+  private final List<Entry> entries;
   private Optional<Long> systemPrice = Optional.empty();
 
   /** An offline entry and its time. */
@@ -64,6 +65,7 @@ public final class MarketInputs {
       List<Entry> entries) {
     this.interval = interval;
     this.schedules = schedules;
+    this.entries = List.copyOf(entries);
     hasBaselineRule = ruleset.hasBaselineRule();
     hasOwnUseRule = ruleset.hasOwnUseRule();
     for (Entry entry : entries) {
@@ -81,7 +83,8 @@ public final class MarketInputs {
             baseline.regions().forEach(region -> addMeasurement(timeMillis, region));
         case MeasuredBaseline baseline when hasBaselineRule ->
             baseline.regions().forEach(region -> applyMeasurement(index, isBeforePeriod, region));
-        case MeasurementRevision revision when hasOwnUseRule -> applyRevision(revision);
+        case MeasurementRevision revision when hasOwnUseRule ->
+            applyRevision(revision.sealNumber(), revision.rows());
         case BidOfferPrices prices ->
             prices
                 .regions()
@@ -99,6 +102,13 @@ public final class MarketInputs {
         default -> {}
       }
     }
+  }
+
+  /** Returns these inputs as they would be after a revision with {@code rows}. */
+  MarketInputs withRevision(Ruleset ruleset, List<MeasurementRevision.Row> rows) {
+    var revised = new MarketInputs(interval, ruleset, schedules, entries);
+    revised.applyRevision(Long.MAX_VALUE, rows);
+    return revised;
   }
 
   public static boolean includesType(int entryType) {
@@ -221,11 +231,11 @@ public final class MarketInputs {
     }
   }
 
-  private void applyRevision(MeasurementRevision revision) {
-    for (MeasurementRevision.Row row : revision.rows()) {
+  private void applyRevision(long sealNumber, List<MeasurementRevision.Row> rows) {
+    for (MeasurementRevision.Row row : rows) {
       revisionByMeasurement.merge(
           row.original(),
-          new RevisedPower(revision.sealNumber(), row.watts()),
+          new RevisedPower(sealNumber, row.watts()),
           (earlier, later) -> later.sealNumber() < earlier.sealNumber() ? earlier : later);
     }
   }

@@ -2,6 +2,8 @@ package com.rubicell.settlement.period;
 
 import com.rubicell.journal.Entry;
 import com.rubicell.model.dispatch.Fields;
+import com.rubicell.model.dispatch.MeasurementRevision;
+import com.rubicell.model.dispatch.MeterCorrection;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.Ruleset;
@@ -102,6 +104,40 @@ public record PeriodInputs(
         && assessmentPlan
             .map(plan -> plan.agreesWith(later.assessmentPlan.orElseThrow(), endSecond))
             .orElse(true);
+  }
+
+  /** Returns these inputs with other meter corrections, for a preview. */
+  public PeriodInputs withCorrections(List<MeterCorrection> entries) {
+    return new PeriodInputs(
+        clusterId,
+        interval,
+        ruleset,
+        fleet,
+        schedules,
+        attribution,
+        eligibility,
+        market,
+        assessmentPlan,
+        MeterCorrections.create(entries, interval, fleet));
+  }
+
+  /** Returns these inputs with revised measurements, for a preview. */
+  public PeriodInputs withRevision(List<MeasurementRevision.Row> rows, ParallelMapper mapper) {
+    MarketInputs revised = market.withRevision(ruleset, rows);
+    return new PeriodInputs(
+        clusterId,
+        interval,
+        ruleset,
+        fleet,
+        schedules,
+        attribution,
+        eligibility,
+        revised,
+        assessmentPlan.map(
+            plan ->
+                new AssessmentPlan(
+                    interval, ruleset, schedules, revised, fleet, plan.getLimits(), mapper)),
+        meterCorrections);
   }
 
   /** Returns whether the time of their entries decides between two values of one reading. */

@@ -4,16 +4,14 @@ import com.rubicell.journal.Entry;
 import com.rubicell.journal.EntryHeader;
 import com.rubicell.journal.JournalIds;
 import com.rubicell.model.dispatch.MeterCorrection;
-import com.rubicell.model.dispatch.MeterCorrectionProposal;
 import com.rubicell.model.reading.ReadingBatch;
 import com.rubicell.protocol.Digest;
 import com.rubicell.settlement.CarriedInputs;
 import com.rubicell.settlement.Registry;
 import com.rubicell.settlement.period.MeterCorrections;
 import com.rubicell.settlement.period.PeriodInputs;
-import com.rubicell.settlement.period.ReadingTotals;
 import com.rubicell.settlement.period.Revision;
-import com.rubicell.settlement.period.StatementBuilder;
+import com.rubicell.settlement.statement.JournalRange;
 import com.rubicell.settlement.statement.Statement;
 import com.rubicell.verifier.bundle.PayloadChunk;
 import com.rubicell.verifier.bundle.SealFiles;
@@ -155,23 +153,18 @@ public final class BundleReplay {
     return entries.getRegistry();
   }
 
-  /** Returns the net with {@code proposal} less that without it, whether or not it is applied. */
-  public long previewChangePence(ReplayedBundle bundle, MeterCorrectionProposal proposal) {
-    PeriodInputs inputs = bundle.inputs();
-    var entries = new ArrayList<>(inputs.meterCorrections().getEntries());
-    boolean isApplied = entries.removeIf(entry -> entry.proposal().equals(proposal));
-    if (!isApplied) {
-      entries.add(new MeterCorrection("operator:preview", inputs.interval().period(), proposal));
-    }
-    ReadingTotals totals =
-        new ReadingSummer(source, inputs)
-            .sumReadings(
-                bundle.statement().ranges(),
-                MeterCorrections.create(entries, inputs.interval(), inputs.fleet()));
-    long changePence =
-        StatementBuilder.computeNetPence(inputs, totals, source.getWorkers())
-            - bundle.statement().netPence();
-    return isApplied ? -changePence : changePence;
+  /** Returns the inputs of a bundle that this instance has replayed, with other corrections. */
+  SettledInputs createInputs(ReplayedBundle bundle, List<MeterCorrection> corrections) {
+    PeriodInputs inputs = bundle.inputs().withCorrections(corrections);
+    List<JournalRange> ranges = bundle.statement().ranges();
+    return new SettledInputs(
+        source,
+        inputs,
+        ranges,
+        () ->
+            new ReadingSummer(source, inputs)
+                .sumReadings(ranges, MeterCorrections.NONE)
+                .finishRevision(inputs.fleet().getBatteryCount()));
   }
 
   /** Passes the entries without a period of the dispatch range that closed the period, in order. */

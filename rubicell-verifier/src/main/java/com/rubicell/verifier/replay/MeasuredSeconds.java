@@ -26,7 +26,7 @@ final class MeasuredSeconds {
   private final Sum timely = new Sum();
 
   private final Sum counted = new Sum();
-  private boolean hasLateOrCorrectedReading;
+  private boolean isOutdated;
 
   private static final class Sum {
     /** The readings, each less its battery's own use if that is known. */
@@ -69,7 +69,7 @@ final class MeasuredSeconds {
   void addReading(
       int position, long ageMillis, int joules, int correctedJoules, boolean isEligible) {
     boolean isTimely = ageMillis <= MAX_TIMELY_AGE_MILLIS;
-    hasLateOrCorrectedReading |= !isTimely || correctedJoules != joules;
+    isOutdated |= !isTimely || correctedJoules != joules;
     if (isTimely) {
       addToSum(timely, position, joules);
     }
@@ -78,9 +78,16 @@ final class MeasuredSeconds {
     }
   }
 
-  /** Returns the mean output, which is the leader's value unless a reading is late or corrected. */
+  /** Records that the leader's value may lack a timely reading. */
+  void markOutdated() {
+    isOutdated = true;
+  }
+
+  /**
+   * Returns the mean output, which is the leader's value if that had all readings as they count.
+   */
   long computeWatts() {
-    if (!hasLateOrCorrectedReading) {
+    if (!isOutdated) {
       return measurement.watts();
     }
     long listedJoules =

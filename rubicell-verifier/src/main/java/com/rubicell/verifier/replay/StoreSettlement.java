@@ -327,7 +327,15 @@ public final class StoreSettlement {
         new PeriodReplay(source, period, readClosingInputs(history.base().closingSeal()))
             .createInputs(
                 loadRegistry(readSchedule(sealNumber).registrySeals()), revision.marketEntries());
-    return new SettledInputs(source, inputs, revision.summary().ranges());
+    return new SettledInputs(
+        source,
+        inputs,
+        revision.summary().ranges(),
+        () ->
+            revision
+                .totalsFactory()
+                .apply(inputs)
+                .finishRevision(inputs.fleet().getBatteryCount()));
   }
 
   private CarriedInputs readClosingInputs(long closingSeal) {

@@ -63,6 +63,8 @@ public final class HouseholdJournals {
      * own-use rule, the readings of offline batteries are never late.
      */
     IN_CORRECTIONS,
+    /** Likewise, but only the readings of offline batteries are late, if there are any. */
+    OFFLINE_IN_CORRECTIONS,
     /** Likewise, with some early batches, and with meter corrections before some of the seals. */
     WITH_METER_CORRECTIONS,
     /** The same readings, but each already has the value that all the meter corrections give it. */
@@ -135,6 +137,9 @@ public final class HouseholdJournals {
       }
       if (hasOwnUseRule && arrival == Arrival.IN_CORRECTIONS && batteryCount > 2) {
         IntStream.of(batteries).forEach(punctualBatteries::add);
+      } else if (arrival == Arrival.OFFLINE_IN_CORRECTIONS && batteryCount > 2) {
+        IntStream.range(0, batteryCount).forEach(punctualBatteries::add);
+        IntStream.of(batteries).forEach(punctualBatteries::remove);
       }
     }
   }

@@ -79,6 +79,20 @@ class BaselinePropertiesTest {
         revisions.getLast().regions());
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void settlesTheLateReadingsOfOfflineBatteriesAsTimelyOnes(long seed) throws IOException {
+    List<Statement> revisions =
+        settleRevisions(seed, /* hasOwnUseRule= */ true, Output.NEAR_LEVEL, Arrival.OFFLINE_IN_CORRECTIONS);
+
+    assertTrue(revisions.size() > 1);
+    assertEquals(
+        settleRevisions(seed, /* hasOwnUseRule= */ true, Output.NEAR_LEVEL, Arrival.BEFORE_SEAL)
+            .getFirst()
+            .regions(),
+        revisions.getLast().regions());
+  }
+
   private List<Statement> settleRevisions(
       long seed, boolean hasOwnUseRule, Output output, Arrival arrival) throws IOException {
     var settler = new SyntheticSettler(directory.resolve(arrival.name() + hasOwnUseRule), 1);

@@ -5,77 +5,88 @@ import com.rubicell.client.operator.ApiClient;
 import com.rubicell.client.statement.StatementClient;
 import com.rubicell.model.statement.StatementSummary;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.verifier.replay.MeasurementReviser;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
-/** Finds the approved meter corrections that no seal holds yet, which no listing can name. */
-final class ApprovedCorrections {
+/**
+ * The approved meter corrections. No listing names one before a seal holds it, and the baselines
+ * that it changes follow one seal later.
+ *
+ * @param newestSeal a seal that was published when they were fetched
+ */
+record ApprovedCorrections(StatementClient client, List<JsonNode> corrections, long newestSeal) {
   private static final String PATH = "/v1/meter-corrections";
 
-  private ApprovedCorrections() {}
+  /** Call it before listing the periods up to {@code to}. */
+  static ApprovedCorrections fetchCorrections(ApiClient apiClient, String to) throws IOException {
+    var client = new StatementClient(apiClient);
+    var corrections = new ArrayList<JsonNode>();
+    for (JsonNode listed : apiClient.getJson(PATH).path("corrections")) {
+      if (Set.of("approved", "applied").contains(listed.path("state").asText())) {
+        corrections.add(apiClient.getJson(PATH + "/" + listed.path("correction_id").asText()));
+      }
+    }
+    return new ApprovedCorrections(
+        client,
+        corrections,
+        corrections.isEmpty()
+            ? 0
+            : findLastSeal(client.listStatements(to, Long.toString(Long.MAX_VALUE))));
+  }
 
   /**
-   * Throws unless the latest of {@code statements} have each approved correction of their periods.
-   * A correction is journaled for its periods in ascending order, so only the last one is read.
+   * Throws unless each correction that can change {@code statements} preceded their last seal. A
+   * correction is journaled for its periods in ascending order, so only the last one is read.
    *
    * @param statements consecutive periods' revisions, ascending
    */
-  static void requireInStatements(ApiClient apiClient, List<StatementSummary> statements)
-      throws IOException {
-    if (statements.isEmpty()) {
+  void requireInStatements(List<StatementSummary> statements) throws IOException {
+    if (statements.isEmpty() || corrections.isEmpty()) {
       return;
     }
-    var latestByStartSecond = new TreeMap<Long, StatementSummary>();
-    statements.forEach(item -> latestByStartSecond.put(parseSecond(item.periodStart()), item));
-    long periodSeconds = latestByStartSecond.lastKey() / statements.getLast().period();
-    long spanEndSecond = latestByStartSecond.lastKey() + periodSeconds;
-    Map<StatementSummary, List<String>> idsByStatement = new HashMap<>();
-    for (JsonNode listed : apiClient.getJson(PATH).path("corrections")) {
-      if (!Set.of("approved", "applied").contains(listed.path("state").asText())) {
-        continue;
-      }
-      String id = listed.path("correction_id").asText();
-      long lastSecond = -1;
-      for (JsonNode row : apiClient.getJson(PATH + "/" + id).path("rows")) {
-        if (parseSecond(row.path("start_at").asText()) < spanEndSecond) {
-          lastSecond = Math.max(lastSecond, parseSecond(row.path("end_at").asText()) - 1);
+    long lastSeal = Math.max(newestSeal, findLastSeal(statements));
+    long lastPeriod = statements.getLast().period();
+    long periodSeconds = parseSecond(statements.getLast().periodStart()) / lastPeriod;
+    long firstPeriod =
+        statements.getFirst().period() - MeasurementReviser.MAX_UNUSED_SECONDS / periodSeconds;
+    for (JsonNode correction : corrections) {
+      long period = Long.MIN_VALUE;
+      for (JsonNode row : correction.path("rows")) {
+        if (parseSecond(row.path("start_at").asText()) / periodSeconds <= lastPeriod) {
+          period = Math.max(period, (parseSecond(row.path("end_at").asText()) - 1) / periodSeconds);
         }
       }
-      var last = latestByStartSecond.floorEntry(lastSecond);
-      if (last != null) {
-        idsByStatement.computeIfAbsent(last.getValue(), _ -> new ArrayList<>()).add(id);
-      }
-    }
-    for (var entry : idsByStatement.entrySet()) {
-      Set<String> appliedIds = listAppliedIds(new StatementClient(apiClient), entry.getKey());
-      for (String id : entry.getValue()) {
-        if (!appliedIds.contains(id)) {
-          throw new IOException(
-              "meter correction %s is approved, but no revision of period %s has it yet; repeat the command after the next seal"
-                  .formatted(id, entry.getKey().period()));
-        }
+      period = Math.min(period, lastPeriod);
+      String id = correction.path("correction_id").asText();
+      if (period >= firstPeriod && !isAppliedBeforeSeal(id, period, lastSeal)) {
+        throw new IOException(
+            "meter correction %s of period %s is approved, but the statements may lack it or its baselines; repeat the command once two seals have followed its approval"
+                .formatted(id, period));
       }
     }
   }
 
-  private static Set<String> listAppliedIds(StatementClient client, StatementSummary summary)
-      throws IOException {
-    return Statement.parse(client.getStatement(summary.period(), summary.revision()))
-        .regions()
-        .stream()
-        .map(Statement.Region::meterCorrections)
-        .filter(Objects::nonNull)
-        .flatMap(effect -> effect.corrections().stream())
-        .map(Statement.CorrectionReference::correctionId)
-        .collect(Collectors.toSet());
+  private boolean isAppliedBeforeSeal(String id, long period, long sealNumber) throws IOException {
+    Optional<StatementSummary> summary =
+        client.listStatements(period, period).stream()
+            .filter(revision -> revision.seal() < sealNumber)
+            .reduce((_, later) -> later);
+    return summary.isPresent()
+        && Statement.parse(client.getStatement(period, summary.get().revision())).regions().stream()
+            .map(Statement.Region::meterCorrections)
+            .filter(Objects::nonNull)
+            .flatMap(effect -> effect.corrections().stream())
+            .anyMatch(reference -> reference.correctionId().equals(id));
+  }
+
+  private static long findLastSeal(List<StatementSummary> statements) {
+    return statements.stream().mapToLong(StatementSummary::seal).max().orElse(0);
   }
 
   private static long parseSecond(String time) {

@@ -81,8 +81,9 @@ public final class InvoiceCommand implements Callable<Integer> {
     try (ApiClient apiClient = connection.createApiClient(AccessRole.AUDITOR)) {
       var client = new StatementClient(apiClient);
       var previousByPeriod = new HashMap<Long, StatementSummary>();
+      var corrections = ApprovedCorrections.fetchCorrections(apiClient, to);
       List<StatementSummary> statements = client.listCompleteStatements(from, to);
-      ApprovedCorrections.requireInStatements(apiClient, statements);
+      corrections.requireInStatements(statements);
       if (checkpoint.isPresent()) {
         requirePublishedCheckpoint(client, statements, checkpoint.get());
       }

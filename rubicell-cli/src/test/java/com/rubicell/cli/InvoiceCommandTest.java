@@ -173,18 +173,25 @@ class InvoiceCommandTest {
     }
   }
 
-  /** The invoice's only period is from 03:30 to 04:00. */
+  /** The invoice's only period is from 03:30 to 04:00. Seal 1 yielded it and its predecessor. */
   @ParameterizedTest
   @CsvSource({
-    "applied, 03:00, 05:00, other, 1",
-    "approved, 03:59, 04:00, other, 1",
-    "applied, 03:00, 05:00, c1, 0",
-    "applied, 03:00, 03:30, other, 0",
-    "applied, 04:00, 05:00, other, 0",
-    "pending, 03:00, 05:00, other, 0"
+    "applied, 03:00, 05:00, other, 2, 1",
+    "approved, 03:59, 04:00, other, 2, 1",
+    "applied, 03:00, 05:00, c1, 1, 1",
+    "applied, 03:00, 05:00, c1, 2, 0",
+    "applied, 03:00, 03:30, other, 2, 1",
+    "applied, 03:00, 03:30, c1, 2, 0",
+    "applied, 04:00, 05:00, other, 2, 0",
+    "pending, 03:00, 05:00, other, 2, 0"
   })
   void printsNoInvoiceThatLacksAnApprovedCorrection(
-      String state, String startTime, String endTime, String appliedId, int expectedStatus)
+      String state,
+      String startTime,
+      String endTime,
+      String appliedId,
+      long newestSeal,
+      int expectedStatus)
       throws IOException {
     String correction =
         """
@@ -200,8 +207,19 @@ class InvoiceCommandTest {
           try (exchange) {
             String text =
                 switch (exchange.getRequestURI().getPath()) {
-                  case "/v1/statements" -> LISTING.replace("%s", "");
-                  case "/v1/statements/7/0" -> new String(statement, UTF_8);
+                  case "/v1/statements" ->
+                      LISTING
+                          .replace("%s", "")
+                          .replace(
+                              "\"seal\": 1",
+                              "\"seal\": "
+                                  + (exchange
+                                          .getRequestURI()
+                                          .getQuery()
+                                          .endsWith("=" + Long.MAX_VALUE)
+                                      ? newestSeal
+                                      : 1));
+                  case "/v1/statements/6/0", "/v1/statements/7/0" -> new String(statement, UTF_8);
                   case "/v1/meter-corrections" -> "{\"corrections\": [" + correction + "]}";
                   case "/v1/meter-corrections/c1" -> correction;
                   default -> TOTALS;

@@ -33,7 +33,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Settlement and restore
 
-- If an own use expires while its region is instructed without a pause, a revision from late readings of the measured seconds may add it to the baseline again.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
 - An audit that always lags a shared witness may raise `witness`.
 - `restore` and `journal history` have no timeout for a hung directory mount.

@@ -24,8 +24,13 @@ A new baseline can reverse a second's direction. The period's readings are then 
 Always replacing the leader's value with the readings' mean would revise every instructed period, because telemetry is about 2 s old. So a measurement changes only if a reading is late or corrected.
 
 The readings' sum alone would drop the batteries that never report, and those that joined later. What the leader assumed for them is the difference between its value and the timely readings.
-Offline entries explain that difference battery by battery, and the rest is shared equally. The result is exact once every unlisted battery has reported. Until then it is off by as much as the unlisted late batteries
-differ from the unlisted silent ones, which include those that joined after the measured seconds. A meter correction of a battery that has no reading there, or was in an instructed region, changes nothing.
+Offline entries explain that difference battery by battery. My first version shared the rest equally, and a tester showed that this spoils a right value: late readings of 0 J took the part of five newcomers, and 2 MW became 1.17 MW.
+A revision now moves to the nearest value that the readings allow, with each missing one anywhere within its battery's rating. The truth is among those values, so no revision and no selection of readings ends further from it than the leader was.
+
+The result is exact for a listed battery that has sent all its readings, and for the others once all of them have. Until then their ratings hide that much of an error, so an outage within one period may stay uncorrected in a region that has newcomers or lost readings.
+Journaling what the leader assumed for each battery that falls silent would close that gap. A meter correction of a battery that has no reading in the measured seconds, or was in an instructed region, changes nothing.
+
+A battery that never sends its measured seconds keeps its stored own use, so withholding them can pay. No rule avoids that: its journal equals that of a battery whose meter was off, and that must cost nothing.
 
 I first took every offline entry at its word. But 0 W stands both for a battery that has never connected, whose first value the leader adds later, and for one whose own use the leader has dropped.
 A revision would have lost the former's part, and brought the latter's back. Whether the battery reports in the instructed period tells them apart.

@@ -64,14 +64,7 @@ final class BaselineComparison {
 
   /** Returns, by region index, the indexes of the batteries whose readings are compared. */
   int[][] listBatteries() {
-    int[][] batteries = new int[batteryCounts.length][];
-    Arrays.setAll(batteries, region -> new int[batteryCounts[region]]);
-    for (int battery = 0; battery < positions.length; battery++) {
-      if (positions[battery] != PeriodFleet.NO_POSITION) {
-        batteries[inputs.fleet().regionIndexes()[battery]][positions[battery]] = battery;
-      }
-    }
-    return batteries;
+    return inputs.fleet().listRankedBatteries(positions, batteryCounts);
   }
 
   /** Reads only the timely entries if {@code isTimely}, and otherwise all. */

@@ -83,7 +83,8 @@ class BaselinePropertiesTest {
   @MethodSource("generateSeeds")
   void settlesTheLateReadingsOfOfflineBatteriesAsTimelyOnes(long seed) throws IOException {
     List<Statement> revisions =
-        settleRevisions(seed, /* hasOwnUseRule= */ true, Output.NEAR_LEVEL, Arrival.OFFLINE_IN_CORRECTIONS);
+        settleRevisions(
+            seed, /* hasOwnUseRule= */ true, Output.NEAR_LEVEL, Arrival.OFFLINE_IN_CORRECTIONS);
 
     assertTrue(revisions.size() > 1);
     assertEquals(

@@ -164,6 +164,63 @@ class MeasurementRevisionTest {
     assertEquals(3200, getBaselineWatts(settleUntilStable()));
   }
 
+  /**
+   * Battery 1 is late, and battery 2 has no reading, as if it had joined later. The leader's 3 kW
+   * stays unless battery 2 would need more than its 5,500 J a second and one step of 3,600 W.
+   */
+  @ParameterizedTest
+  @CsvSource({"3000, 0, 3000", "3000, 2000, 3000", "13000, 0, 10100"})
+  void movesOnlyAsFarAsTheReadingsProve(long measuredWatts, int lateWatts, long expectedWatts)
+      throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000);
+    appendLateReadings(1, lateWatts);
+    instructRegion(measuredWatts, 5000, 1000, lateWatts, 2000);
+
+    assertEquals(expectedWatts, getBaselineWatts(settleUntilStable()));
+  }
+
+  /** The offline battery 2 has a coarse meter, and sends only its readings of 0 J. */
+  @Test
+  void gainsNothingFromSelectedReadings() throws IOException {
+    startJournals(5);
+    journals.appendEntry(new OfflineBatteries(CALLER, PERIOD, new int[] {2}, new int[] {3600}));
+    appendTimelyReadings(1000, 1000);
+    var batch = new ReadingBatchBuilder();
+    for (int second = 0; second < 14; second++) {
+      batch.addReading(2, second, 0, 0);
+    }
+    journals.appendReadings(0, PERIOD, batch.encode());
+    instructRegion(5600, 9000, 1000, 1000, 3600);
+
+    assertEquals(5600, getBaselineWatts(settleUntilStable()));
+  }
+
+  /** Battery 2 has a slow clock, so it dates instructed output into the measured seconds. */
+  @Test
+  void leavesOutLateReadingsThatNameAnInstruction() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000, 1000);
+    var batch = new ReadingBatchBuilder();
+    for (int second = 0; second < IDLE_SECOND_COUNT; second++) {
+      batch.addReading(2, second, second < 10 ? 1000 : 5000, second < 10 ? 0 : 7);
+    }
+    journals.advanceTime(journals.getTimeMillis() + 12_000);
+    journals.appendReadings(0, PERIOD, batch.encode());
+    instructRegion(2000, 7000, 1000, 1000, 5000);
+
+    assertEquals(3000, getBaselineWatts(settleUntilStable()));
+  }
+
+  @Test
+  void allowsOneMeterStepInTheMeasuredSeconds() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(0, 0, -41_000);
+    instructRegion(-41_000, 5000, 0, 0, 0);
+
+    assertEquals(-5500 - 3600, getBaselineWatts(settleUntilStable()));
+  }
+
   /** The leader assumed 500 W for battery 1, which never reports, and 1,500 W for battery 2. */
   @ParameterizedTest
   @CsvSource({"1, 500, 0", "2, 1500, 0", "1, 500, 1"})

@@ -182,6 +182,15 @@ public final class AssessmentPlan {
     return Math.max(limits.maxExportJoules()[battery], limits.maxImportJoules()[battery]);
   }
 
+  /** Returns the most energy that the battery can export in a second, without a meter's step. */
+  public int getMaxExportJoules(int battery) {
+    return limits.maxExportJoules()[battery];
+  }
+
+  public int getMaxImportJoules(int battery) {
+    return limits.maxImportJoules()[battery];
+  }
+
   public boolean isEverOffline(int battery) {
     return firstOfflineWindows[battery] != Byte.MAX_VALUE;
   }

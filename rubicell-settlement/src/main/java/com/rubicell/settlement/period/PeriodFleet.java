@@ -1,5 +1,6 @@
 package com.rubicell.settlement.period;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -59,6 +60,20 @@ public record PeriodFleet(
               : NO_POSITION;
     }
     return positions;
+  }
+
+  /**
+   * Returns, by region index and rank, the batteries that {@link #rankExpectedBatteries} ranked.
+   */
+  public int[][] listRankedBatteries(int[] positions, int[] batteryCounts) {
+    int[][] batteries = new int[batteryCounts.length][];
+    Arrays.setAll(batteries, region -> new int[batteryCounts[region]]);
+    for (int battery = 0; battery < positions.length; battery++) {
+      if (positions[battery] != NO_POSITION) {
+        batteries[regionIndexes[battery]][positions[battery]] = battery;
+      }
+    }
+    return batteries;
   }
 
   /** Returns -1 for an unknown id. */

@@ -3,9 +3,11 @@ package com.rubicell.verifier.replay;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.Rounding;
+import com.rubicell.settlement.Ruleset;
+import com.rubicell.settlement.period.AssessmentPlan;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -17,40 +19,45 @@ final class MeasuredSeconds {
   private static final long MAX_TIMELY_AGE_MILLIS = 5_000;
 
   private final Measurement measurement;
-  private final int batteryCount;
   private final int secondCount;
+  private final int[] batteryIndexes;
   private final BitSet[] positionsBySecond;
+  private final BatterySums[] sumsByPosition;
   private final Int2IntMap ownUseWattsByPosition = new Int2IntOpenHashMap();
-
-  /** The original values that the leader could measure, and the corrected values that count. */
-  private final Sum timely = new Sum();
-
-  private final Sum counted = new Sum();
   private boolean isOutdated;
 
-  private static final class Sum {
-    /** The readings, each less its battery's own use if that is known. */
+  private static final class BatterySums {
+    /** The original values that the leader could measure. */
+    long timelyJoules;
+
+    int timelyCount;
+
+    /** The corrected values that count, and what corrections added to them. */
     long joules;
 
-    /** The number of those readings whose battery has no known own use. */
-    long unlistedCount;
+    long correctionJoules;
+    int count;
+
+    /** The late readings that name an instruction, as those of a slow clock do. */
+    int instructedCount;
   }
 
-  MeasuredSeconds(Measurement measurement, int batteryCount) {
+  /** {@code batteryIndexes} is by position. */
+  MeasuredSeconds(Measurement measurement, int[] batteryIndexes) {
     this.measurement = measurement;
-    this.batteryCount = batteryCount;
+    this.batteryIndexes = batteryIndexes;
     secondCount = (int) (measurement.endSecond() - measurement.startSecond());
     positionsBySecond = new BitSet[secondCount];
-    for (int offset = 0; offset < secondCount; offset++) {
-      positionsBySecond[offset] = new BitSet();
-    }
+    Arrays.setAll(positionsBySecond, _ -> new BitSet());
+    sumsByPosition = new BatterySums[batteryIndexes.length];
+    Arrays.setAll(sumsByPosition, _ -> new BatterySums());
   }
 
   Measurement getMeasurement() {
     return measurement;
   }
 
-  /** Records the own use of an offline battery, unless it has one. Call it before any reading. */
+  /** Records the own use of an offline battery, unless it has one. */
   void addOwnUse(int position, int watts) {
     ownUseWattsByPosition.putIfAbsent(position, watts);
   }
@@ -67,14 +74,25 @@ final class MeasuredSeconds {
 
   /** Adds a claimed reading that was journaled {@code ageMillis} after the end of its second. */
   void addReading(
-      int position, long ageMillis, int joules, int correctedJoules, boolean isEligible) {
+      int position,
+      long ageMillis,
+      boolean namesInstruction,
+      int joules,
+      int correctedJoules,
+      boolean isEligible) {
+    BatterySums sums = sumsByPosition[position];
     boolean isTimely = ageMillis <= MAX_TIMELY_AGE_MILLIS;
     isOutdated |= !isTimely || correctedJoules != joules;
     if (isTimely) {
-      addToSum(timely, position, joules);
+      sums.timelyJoules += joules;
+      sums.timelyCount++;
     }
-    if (isEligible) {
-      addToSum(counted, position, correctedJoules);
+    if (!isTimely && namesInstruction) {
+      sums.instructedCount++;
+    } else if (isEligible) {
+      sums.joules += correctedJoules;
+      sums.correctionJoules += (long) correctedJoules - joules;
+      sums.count++;
     }
   }
 
@@ -84,32 +102,54 @@ final class MeasuredSeconds {
   }
 
   /**
-   * Returns the mean output, which is the leader's value if that had all readings as they count.
+   * Returns the power nearest to the leader's that the readings allow. It lies between that and the
+   * true one, whichever readings are missing.
    */
-  long computeWatts() {
-    if (!isOutdated) {
+  long computeWatts(AssessmentPlan plan) {
+    boolean isCapped = false;
+    long listedJoules = 0;
+    long unlistedJoules = secondCount * measurement.watts();
+    long minJoules = 0;
+    long maxJoules = 0;
+    for (int position = 0; position < sumsByPosition.length; position++) {
+      BatterySums sums = sumsByPosition[position];
+      int count = sums.count == 0 ? 0 : sums.count + sums.instructedCount;
+      long joules = count == 0 ? 0 : sums.joules * count / sums.count;
+      long exportJoules = plan.getMaxExportJoules(batteryIndexes[position]);
+      long importJoules = plan.getMaxImportJoules(batteryIndexes[position]);
+      long upperCap = secondCount * exportJoules + Ruleset.METER_STEP_JOULES;
+      long lowerCap = -secondCount * importJoules - Ruleset.METER_STEP_JOULES;
+      isCapped |= joules > upperCap || joules < lowerCap;
+      long missingCount = (long) secondCount - count;
+      long least =
+          Math.clamp(
+              joules - missingCount * (importJoules + Ruleset.METER_STEP_JOULES),
+              lowerCap,
+              upperCap);
+      long greatest =
+          Math.clamp(
+              joules + missingCount * (exportJoules + Ruleset.METER_STEP_JOULES),
+              lowerCap,
+              upperCap);
+      if (ownUseWattsByPosition.containsKey(position)) {
+        long assumedJoules =
+            sums.timelyJoules
+                + (long) (secondCount - sums.timelyCount) * ownUseWattsByPosition.get(position);
+        unlistedJoules -= assumedJoules;
+        listedJoules += Math.clamp(assumedJoules + sums.correctionJoules, least, greatest);
+      } else {
+        unlistedJoules += sums.correctionJoules;
+        minJoules += least;
+        maxJoules += greatest;
+      }
+    }
+    if (!isOutdated && !isCapped) {
       return measurement.watts();
     }
-    long listedJoules =
-        secondCount * ownUseWattsByPosition.values().intStream().asLongStream().sum();
-    long unlistedCount = (long) secondCount * (batteryCount - ownUseWattsByPosition.size());
-    // The leader's assumption for all the values that neither a timely reading nor a list explains.
-    long assumedJoules = secondCount * measurement.watts() - listedJoules - timely.joules;
-    long assumedCount = Math.max(1, unlistedCount - timely.unlistedCount);
-    long missingCount = Math.min(assumedCount, unlistedCount - counted.unlistedCount);
-    long missingJoules =
-        BigInteger.valueOf(assumedJoules)
-            .multiply(BigInteger.valueOf(missingCount))
-            .divide(BigInteger.valueOf(assumedCount))
-            .longValueExact();
     return Math.clamp(
-        Rounding.divideAndRound(listedJoules + counted.joules + missingJoules, secondCount),
+        Rounding.divideAndRound(
+            listedJoules + Math.clamp(unlistedJoules, minJoules, maxJoules), secondCount),
         -InstructionRequest.MAX_WATTS,
         InstructionRequest.MAX_WATTS);
-  }
-
-  private void addToSum(Sum sum, int position, int joules) {
-    sum.joules += (long) joules - ownUseWattsByPosition.get(position);
-    sum.unlistedCount += ownUseWattsByPosition.containsKey(position) ? 0 : 1;
   }
 }

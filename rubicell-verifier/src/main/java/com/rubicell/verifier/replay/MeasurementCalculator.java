@@ -45,9 +45,11 @@ final class MeasurementCalculator {
     fleet = revision.inputs().fleet();
     int[] batteryCounts = new int[fleet.regionIds().size()];
     positions = fleet.rankExpectedBatteries(batteryCounts);
+    int[][] batteriesByRegion = fleet.listRankedBatteries(positions, batteryCounts);
     for (Step step : steps) {
       Measurement original = step.original();
-      secondsByStep.put(step, new MeasuredSeconds(original, batteryCounts[original.regionIndex()]));
+      secondsByStep.put(
+          step, new MeasuredSeconds(original, batteriesByRegion[original.regionIndex()]));
     }
     AssessmentPlan plan = revision.inputs().assessmentPlan().orElseThrow();
     for (int battery = 0; battery < positions.length; battery++) {
@@ -93,18 +95,21 @@ final class MeasurementCalculator {
                   secondsByPeriod.computeIfAbsent(period, _ -> new ArrayList<>()).add(seconds));
     }
     addOwnUse(inputs, List.copyOf(secondsByStep.values()));
-    // The lists of all periods must precede the first reading.
     secondsByPeriod.forEach(
         (period, seconds) ->
-            sourceFinder.apply(period).ifPresent(source -> addOwnUse(source.inputs(), seconds)));
-    secondsByPeriod.forEach(
-        (period, seconds) ->
-            sourceFinder.apply(period).ifPresent(source -> addReadings(source, seconds)));
+            sourceFinder
+                .apply(period)
+                .ifPresent(
+                    source -> {
+                      addOwnUse(source.inputs(), seconds);
+                      addReadings(source, seconds);
+                    }));
     var rows = new ArrayList<MeasurementRevision.Row>();
     secondsByStep.forEach(
         (step, seconds) -> {
-          if (seconds.computeWatts() != step.measurement().watts()) {
-            rows.add(new MeasurementRevision.Row(step.original(), seconds.computeWatts()));
+          long watts = seconds.computeWatts(inputs.assessmentPlan().orElseThrow());
+          if (watts != step.measurement().watts()) {
+            rows.add(new MeasurementRevision.Row(step.original(), watts));
           }
         });
     return rows;
@@ -169,14 +174,15 @@ final class MeasurementCalculator {
         inputs.interval().toMillis(measuredOffsets.nextSetBit(0))
             - UnsealedReplay.READING_LEAD_MILLIS,
         (header, batch) -> {
-          for (int offset = 0; offset < batch.getReadingCount(); offset++) {
+          for (int offset = 0, group = 0; offset < batch.getReadingCount(); offset++) {
+            group += offset == batch.getGroupEnd(group) ? 1 : 0;
             int battery = batch.getBatteryIndexes()[offset];
             if (measuredOffsets.get(batch.getSecondOffsets()[offset])
                 && battery < positions.length
                 && positions[battery] != PeriodFleet.NO_POSITION
                 && !switchedOffBatteries.get(battery)) {
               for (Target target : targetsByRegion.get(fleet.regionIndexes()[battery])) {
-                addReading(inputs, header, batch, offset, positions[battery], target);
+                addReading(inputs, header, batch, group, offset, target);
               }
             }
           }
@@ -187,11 +193,12 @@ final class MeasurementCalculator {
       PeriodInputs inputs,
       EntryHeader header,
       ReadingBatch batch,
+      int group,
       int offset,
-      int position,
       Target target) {
     PeriodInterval interval = inputs.interval();
     int battery = batch.getBatteryIndexes()[offset];
+    int position = positions[battery];
     int secondOffset = batch.getSecondOffsets()[offset];
     if (!target.instructedRegions().get(inputs.fleet().regionIndexes()[battery])
         && target.seconds().claimReading(position, interval.getStartSecond() + secondOffset)) {
@@ -205,6 +212,7 @@ final class MeasurementCalculator {
           .addReading(
               position,
               header.timeMillis() - interval.toMillis(secondOffset + 1),
+              batch.getInstructionIndex(group) != ReadingBatch.NO_INSTRUCTION,
               joules,
               correctedJoules,
               inputs.eligibility().isEligible(battery, secondOffset, correctedJoules));

@@ -72,9 +72,21 @@ The tail is at levels of 5% to 15%, and has two sources that no estimator remove
 
 The first is an error of the measure, and not of the power. Both fall only by holding more homes, which costs their households.
 
+## What readings cannot show
+
+An inverter may take 45 s to respond, and a held battery's home is not measured. In each case below, two fleets send the same readings and need different setpoints.
+
+| Case | The two fleets | Evidence |
+|---|---|---|
+| An inverter has never responded | It is stuck, or its dead time is 45 s. Compensating gives an excess when the second responds, and waiting gives a shortfall for the first | With 3 witnesses instead of 10, `InverterLagTest` finds the stuck one in 15 s, and `reachesAndHoldsLevelWithLateBatteries` gives 11,000 W for 9,000 W |
+| A rotation starts a battery that has never run | Its dead time is shorter or longer than that of the one that stops, so any order of the two changes gives an excess or a shortfall | Not tried: moving 1% of the level each 10 s would hide that, at six times the re-splits, and with setpoints near 100 W in the small regions concerned |
+| Homes change while they are held | They have changed or not. A release shows it after the response time | From 1 kW to -2 kW in 20 homes, a level of 10 kW gave -17 kW for 5 s |
+| A battery changes gateway within 49 s of a new level, and its output is unlike its own use | Its home has changed, or it still answers the previous level | Taking it for a home made a region [oscillate](bugs/late-response-is-taken-for-home.md) |
+| Levels reverse within the response time | A reading may answer either direction, so it bounds no gain | A loss of 7% in export alone stayed untrimmed under reversals 1.2 s apart |
+
 ## Details that decided the result
 
-- **Witnesses.** A late battery may be stuck, or slow as its vendor's others are. It counts as stuck if at most half of the batteries in use are late, or a tenth if it has never responded.
+- **Witnesses.** A late battery may be stuck, or slow as its vendor's others are. It counts as stuck if at most half of the batteries whose readings can show it are late, or a tenth if it has never responded.
   With the held count as that number, the compensation released a witness and undid itself each second.
 - **A failed battery keeps its trim until its failure is journaled.** The sums lose it up to a second sooner, which swung -6 kW to -2 kW.
 - **A slow battery keeps its setpoint.** Used last, it lost the setpoint at 20 s, responded to it at 22 s, and put 8 kW into a region that no longer asked for it.

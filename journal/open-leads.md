@@ -10,18 +10,15 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - Once a flood has evicted 1,024 refusals, `CommandResultCache.isPossiblyEvicted` drops any identity's older call with `after`.
 - A plain flood just after an election once failed another operator's requests too.
 - A full disk refuses exclusions.
+- At `1de5a231`, simulation seed 702699 has a battery whose setpoints expire six times in 3 s while it stays available. Its link may be narrow; that is untraced.
 - A resent status has an old uptime, which `BatteryLink.recordUptime` takes for a reboot.
 - A device that never subscribes, and whose readings are 3 s old, postpones its subscription timeout without a limit.
 
 ## Power and energy
 
 - Idle homes whose load rose to about their setpoint during an instruction were taken for an ignored stop after a cease, in three runs.
-- Homes that changed from +1 to -2 kW while all were held made a new level of +10 kW give -16 kW for 5 s. Journaled own use has no age.
-- Homes that changed just before a rolling restart once left 17.5 kW for 8 kW for 20 s.
 - After five of ten reserve-held homes of 100 kW moved away, their former region metered -50 kW under a level of 0 W for a period, in three runs.
 - A meter that is polled every 5 s gave 0.8 kW for 4 kW.
-- An inverter that needs over 45 s for a step, behind a meter of 1 Wh, once fell 13% short after a step down.
-- Inverters that lose 7% only in export delivered about 97% under reversing instructions 1.2 s apart.
 - The projection frees 10% of an import as capacity after any export. If a battery has half of that loss only when it exports, a later import may be offered up to 5% of the earlier one too much, and would then be reported at risk.
 
 ## Readings

@@ -71,6 +71,28 @@ class InverterLagTest {
                 "mean output divided by mean level: " + Arrays.toString(ratios)));
   }
 
+  /** The step takes 90 s, which is twice the longest response time. */
+  @Test
+  void holdsALevelAfterAVerySlowRampBehindMetersWithSteps() {
+    connectFleet(
+        20,
+        inverter -> {
+          inverter.rampWattsPerSecond = 40;
+          inverter.meterStepJoules = 3_600;
+        });
+    instructPower("high", 90_000);
+    fixture.runForMillis(200_000);
+    instructPower("low", 20_000);
+    fixture.runForMillis(120_000);
+    double earlyWatts = measureOutputWatts(30);
+    fixture.runForMillis(150_000);
+
+    assertEquals(20_000, measureOutputWatts(30), 400);
+    KnownIssue.expectFailure(
+        "a ramp of over 45 s behind meters with steps is taken for a loss or a home",
+        () -> assertEquals(20_000, earlyWatts, 400, "mean output from 120 s to 150 s"));
+  }
+
   /**
    * Holds a level for 36 minutes, and returns the least mean output of 10 s. The first rotation is
    * due after about 30 minutes.

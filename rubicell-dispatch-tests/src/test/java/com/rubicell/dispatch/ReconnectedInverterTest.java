@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,8 +34,7 @@ class ReconnectedInverterTest {
       fixture.runForMillis(1_000);
       assertEquals(0, fixture.listRegions().getFirst().notDeliveringCount(), "second " + second);
       if (second > delaySeconds + 1) {
-        int outputWatts = inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
-        assertEquals(30_000, outputWatts, "second " + second);
+        assertEquals(30_000, sumOutputWatts(), "second " + second);
       }
     }
   }
@@ -60,6 +60,43 @@ class ReconnectedInverterTest {
     assertEquals(0, fixture.listRegions().getFirst().notDeliveringCount());
     fixture.runForMillis(15_000);
     assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
+  }
+
+  @Test
+  void findsHomesThatChangedDuringAChangeOfGateway() {
+    changeHomesAndGateway(50_000);
+    fixture.runForMillis(12_000);
+
+    assertEquals(8_000, sumOutputWatts());
+  }
+
+  /** Until then, their output may be a late response to the setpoints before the level. */
+  @Test
+  void findsSuchHomesAfterTheLongestDeadTimeIfTheLevelIsNew() {
+    changeHomesAndGateway(20_000);
+    fixture.runForMillis(55_000);
+
+    assertEquals(8_000, sumOutputWatts());
+  }
+
+  private void changeHomesAndGateway(int levelMillis) {
+    fixture.importRows(DispatchFixture.createRows("north", BATTERY_COUNT), false);
+    for (int index = 0; index < BATTERY_COUNT; index++) {
+      inverters.add(new TestInverter());
+      inverters.getLast().homeWatts = 800;
+    }
+    connectInverters();
+    fixture.runForMillis(15_000);
+    fixture.requireAccepted(fixture.createRequest("level", 8_000, "north"));
+    fixture.runForMillis(levelMillis);
+    inverters.forEach(inverter -> inverter.homeWatts = 1_800);
+    fixture.runForMillis(2_000);
+    fixture.restartGateway();
+    connectInverters();
+  }
+
+  private int sumOutputWatts() {
+    return inverters.stream().mapToInt(inverter -> inverter.outputWatts).sum();
   }
 
   private void connectInverters() {

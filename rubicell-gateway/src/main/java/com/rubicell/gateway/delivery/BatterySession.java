@@ -218,22 +218,30 @@ public final class BatterySession {
                     -1, extension.maxChargeWatts(), enrolment.maxChargeWatts()));
   }
 
+  /** Tells the monitor what the battery may have done before this session. */
+  private void recordFirstReading(long second, int joules, long instructionIndex) {
+    SetpointBatch batch = region.findCurrentBatch();
+    long levelSeconds = batch == null ? 0 : second - batch.times.startMillis() / 1000;
+    if (instructionIndex != 0
+        && ResponseMonitor.isStandby(joules)
+        && levelSeconds >= FailureDetector.EARLIER_FAILURE_SECONDS) {
+      monitor.recordEarlierFailure();
+    }
+    // A battery without an own use was not offered, so no other gateway has held it.
+    if (instructionIndex != 0 || (batch != null && enrolment.ownUse() != OwnUseTable.UNKNOWN)) {
+      // Once every response to the level has ended, an output unlike the own use is a changed home.
+      boolean mayRespond =
+          instructionIndex != 0 || levelSeconds < ResponseMonitor.MAX_RESPONSE_SECONDS;
+      monitor.recordArrival(mayRespond ? enrolment.ownUse() : OwnUseTable.UNKNOWN);
+    }
+  }
+
   void recordReading(long second, int joules, long instructionIndex, long nowMillis) {
     region.totals.beginMonitorChange(this);
     excessiveReadingCount = 0;
     readingInstructionIndex = instructionIndex;
-    if (readingMillis == NO_TIME && instructionIndex != 0 && ResponseMonitor.isStandby(joules)) {
-      SetpointBatch batch = region.findCurrentBatch();
-      if (batch != null
-          && second - batch.times.startMillis() / 1000 >= FailureDetector.EARLIER_FAILURE_SECONDS) {
-        monitor.recordEarlierFailure();
-      }
-    }
-    // A battery without an own use was not offered, so no other gateway has held it.
-    if (readingMillis == NO_TIME
-        && (instructionIndex != 0
-            || (region.findCurrentBatch() != null && enrolment.ownUse() != OwnUseTable.UNKNOWN))) {
-      monitor.recordArrival(enrolment.ownUse());
+    if (readingMillis == NO_TIME) {
+      recordFirstReading(second, joules, instructionIndex);
     }
     readingMillis = statusMillis;
     readingSecond = (int) second;

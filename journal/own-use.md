@@ -67,7 +67,10 @@ A held battery cannot be measured, so a battery's first value must be committed 
 | Journal 0 W for a first reading of 0 J | Its later value would be a change and no arrival, and a long measurement would lack it for up to 5 minutes |
 | **Offline until a value or `NO_OUTPUT` is reported, and journaled before availability** | Chosen |
 
-Under an instruction, readings of 0 J are awaited too, because the battery would be held at once.
+The first version gave `NO_OUTPUT` after one reading of 0 J, or 2 s without one. That was [biased](bugs/unmeasured-homes-are-paid.md), because most first readings of a coarse meter are 0 J.
+Such readings are now awaited under an instruction, and once any battery of the region has shown a home at that gateway. Otherwise all its meters read 0 J, which hides about one step of energy in total.
+Awaiting them always would remove that error too. It would delay every fleet without homes by 5 s, and was not tried against the system tests, for lack of time.
+
 First values bypass the limit of 20,000 a second, or the last of 2,000,000 batteries would wait 100 s after an upgrade. They are appended in parts of 16 KB, like the availability that follows them.
 A gateway repeats all values to a new leader, because it does not learn which were committed. By the table above, that adds 13 to 21 ms on the worker for each 200,000 batteries.
 

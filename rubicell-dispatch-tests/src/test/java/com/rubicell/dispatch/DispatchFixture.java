@@ -7,6 +7,8 @@ import com.rubicell.consensus.Admission;
 import com.rubicell.consensus.JournalReplica;
 import com.rubicell.consensus.LeaderTracker;
 import com.rubicell.consensus.ReplicaOptions;
+import com.rubicell.dispatch.delivery.message.BatteryEnrolment;
+import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.dispatch.request.DispatchClient;
 import com.rubicell.dispatch.request.DispatchReply;
 import com.rubicell.dispatch.request.DispatchReply.CommandResult;
@@ -29,6 +31,7 @@ import com.rubicell.model.dispatch.DispatchEntry;
 import com.rubicell.model.dispatch.FleetImportPart;
 import com.rubicell.model.dispatch.InstructionRequest;
 import com.rubicell.model.dispatch.MeasuredBaseline;
+import com.rubicell.model.dispatch.OwnUseEntry;
 import com.rubicell.protocol.Cancellable;
 import com.rubicell.protocol.ClusterSettings;
 import com.rubicell.protocol.NodeId;
@@ -47,6 +50,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -182,9 +186,23 @@ public final class DispatchFixture implements BatterySink {
     List<FleetImportPart.Row> rows =
         Stream.concat(createRows("north", 10).stream(), createRows("south", 10).stream()).toList();
     assertInstanceOf(DispatchReply.Imported.class, fixture.importRows(rows, false));
+    fixture.journalNoOutput(2, 10);
     rows.forEach(row -> fixture.connectBattery(row.batteryId(), 8_000));
     fixture.runForMillis(3_000);
     return fixture;
+  }
+
+  /** Journals what a gateway would report in place of {@link #assumeNoOutput}. */
+  private void journalNoOutput(int regionCount, int regionSize) {
+    int[] offsets = IntStream.range(0, regionSize).toArray();
+    int[] values = IntStream.of(offsets).map(_ -> OwnUseTable.NO_OUTPUT).toArray();
+    var entry =
+        new OwnUseEntry(
+            IntStream.range(0, regionCount)
+                .mapToObj(
+                    index -> OwnUseEntry.Region.encodeRows(index, offsets, values, regionSize))
+                .toList());
+    awaitLeader().journal().append(entry.getType(), entry.getHeaderPeriod(), entry.encode());
   }
 
   static List<FleetImportPart.Row> createRows(String regionId, int rowCount) {
@@ -369,6 +387,7 @@ public final class DispatchFixture implements BatterySink {
         batteryId,
         new BatteryState(simulation.getRandom().nextLong()),
         200,
+        this::assumeNoOutput,
         (delivery, session, state) ->
             delivery.recordStatus(
                 session,
@@ -384,6 +403,7 @@ public final class DispatchFixture implements BatterySink {
         batteryId,
         inverter.state,
         1000,
+        UnaryOperator.identity(),
         (delivery, session, state) -> {
           delivery.recordStatus(
               session,
@@ -404,8 +424,31 @@ public final class DispatchFixture implements BatterySink {
         });
   }
 
+  /** Skips the 7 s for which a gateway awaits the readings of a battery that is new. */
+  private BatteryEnrolment assumeNoOutput(BatteryEnrolment enrolment) {
+    return new BatteryEnrolment(
+        enrolment.batteryIndex(),
+        enrolment.regionIndex(),
+        enrolment.regionOffset(),
+        enrolment.shard(),
+        enrolment.maxChargeWatts(),
+        enrolment.maxDischargeWatts(),
+        enrolment.capacityWattHours(),
+        enrolment.reserveWattHours(),
+        enrolment.enrolmentSecond(),
+        enrolment.retirementSecond(),
+        enrolment.isRetirementPending(),
+        enrolment.hubId(),
+        enrolment.formerRatings(),
+        Math.max(enrolment.ownUse(), OwnUseTable.NO_OUTPUT));
+  }
+
   private void connectBattery(
-      String batteryId, BatteryState state, int reportIntervalMillis, Reporter reporter) {
+      String batteryId,
+      BatteryState state,
+      int reportIntervalMillis,
+      UnaryOperator<BatteryEnrolment> enrolmentMapper,
+      Reporter reporter) {
     disconnectBattery(batteryId);
     Gateway target = gateway;
     target
@@ -414,7 +457,9 @@ public final class DispatchFixture implements BatterySink {
             batteryId,
             enrolment -> {
               BatterySession session =
-                  target.delivery().attach(enrolment.orElseThrow(), batteries.size());
+                  target
+                      .delivery()
+                      .attach(enrolmentMapper.apply(enrolment.orElseThrow()), batteries.size());
               var battery =
                   new AttachedBattery(
                       state,

@@ -3,10 +3,12 @@ package com.rubicell.dispatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.rubicell.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +112,49 @@ class FirstConnectionTest {
         2_400);
   }
 
+  /** One of the four meters of 1 Wh steps in each second, so three first read 0 J. */
+  @Test
+  void measuresCoarseMetersWhoseNeighboursShowHomes() {
+    connectHomes(900);
+    for (int index = 0; index < BATTERY_COUNT; index++) {
+      inverters.get(index).meterStepJoules = 3_600;
+      inverters.get(index).uncountedJoules = 900L * index;
+    }
+    waitUntil(() -> fixture.listRegions().getFirst().availableCount() >= 3);
+
+    fixture.requireAccepted(fixture.createRequest("first", 15_000, "north"));
+    fixture.runForMillis(20_000);
+
+    assertEquals(3_600, (double) fixture.findJournaledBaselineWatts().orElseThrow(), 600);
+  }
+
+  @Test
+  void measuresCoarseMetersThatAllFirstReadZero() {
+    connectHomes(900);
+    inverters.forEach(inverter -> inverter.meterStepJoules = 3_600);
+    waitForAvailability();
+
+    instructExport();
+    fixture.runForMillis(20_000);
+
+    long watts = fixture.findJournaledBaselineWatts().orElseThrow();
+    KnownIssue.expectFailure(
+        "homes whose meters all first read 0 J count as 0 W in an immediate instruction",
+        () -> assertEquals(3_600, (double) watts, 1_200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void measuresBatteriesWhoseReadingsAreLate(int delaySeconds) {
+    connectHomes(700);
+    inverters.forEach(inverter -> inverter.readingDelaySeconds = delaySeconds);
+    waitForAvailability();
+
+    instructExport();
+
+    assertBaselineHolds(BATTERY_COUNT * 700);
+  }
+
   /** No constant power explains six readings of these meters of 1 Wh. */
   @Test
   void offersBatteriesWhoseOwnUseIsNeverSteady() {
@@ -136,8 +181,12 @@ class FirstConnectionTest {
   }
 
   private void waitForAvailability() {
+    waitUntil(this::areAllAvailable);
+  }
+
+  private void waitUntil(BooleanSupplier isAvailable) {
     fixture.awaitLeader();
-    for (int count = 0; !areAllAvailable(); count++) {
+    for (int count = 0; !isAvailable.getAsBoolean(); count++) {
       assertTrue(count < 1_000, "the batteries are not available after 10 s");
       fixture.simulation.runFor(Duration.ofMillis(10));
     }

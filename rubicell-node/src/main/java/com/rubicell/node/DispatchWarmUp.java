@@ -162,7 +162,8 @@ final class DispatchWarmUp implements BatterySink {
         new DispatchRequest.Append(
             new FleetImportPart(CALLER, 1, 0, 1, Optional.empty(), false, rows)),
         _ -> rows.forEach(row -> connectBattery(row.batteryId())));
-    cluster.runFor(SETTLING_TIME);
+    // The gateway first awaits readings, which these batteries never send.
+    cluster.runFor(SETTLING_TIME.multipliedBy(3));
   }
 
   private void connectBattery(String batteryId) {

@@ -91,8 +91,8 @@ public final class SiteLossRun implements Supplier<Map<String, Long>> {
     for (int index = 0; index < REGION_COUNT * BATTERIES_PER_REGION; index++) {
       gateways.get(index % GATEWAY_COUNT).attachBattery("battery-" + index);
     }
-    // Batteries without readings become available 2 s later than others.
-    simulation.runFor(Duration.ofSeconds(4));
+    // Batteries without readings become available 7 s later than others.
+    simulation.runFor(Duration.ofSeconds(9));
     for (SimulatedEnvironment replica : replicas) {
       replica.setComputationClock(() -> STEP_NANOS * StepCounter.getStepCount());
     }

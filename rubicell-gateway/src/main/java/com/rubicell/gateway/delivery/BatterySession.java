@@ -74,7 +74,7 @@ public final class BatterySession {
 
   private int queueDelaySeconds;
 
-  /** The last status before the first call of {@link #mayShowOwnUse}. */
+  /** The last status before {@link #startMeasurement}. */
   private long measurableMillis = NO_TIME;
 
   private byte declaredLimits;
@@ -246,6 +246,7 @@ public final class BatterySession {
     readingMillis = statusMillis;
     readingSecond = (int) second;
     meteredWatts = joules;
+    region.table.hasHomes |= instructionIndex == 0 && !ResponseMonitor.isStandby(joules);
     // A reading that has waited in its socket may be from between a lease and the next setpoint.
     boolean precedesSetpoint =
         instructionIndex == 0
@@ -270,16 +271,25 @@ public final class BatterySession {
         && nowMillis - firstStatusMillis < ANSWER_TIMEOUT_MILLIS;
   }
 
+  /** Records that only a first own use keeps the battery from being available. */
+  void startMeasurement() {
+    measurableMillis = measurableMillis == NO_TIME ? statusMillis : measurableMillis;
+  }
+
   /**
-   * Returns false if statuses have come without readings since the first call, which must follow
-   * anything else that makes the battery unavailable. Readings of 0 J are not awaited either in an
-   * idle region, where the battery goes on being measured once it is available.
+   * Returns false if statuses have come without readings since {@link #startMeasurement}, for
+   * longer than a live one can take. Readings of 0 J are not awaited either in an idle region that
+   * has shown no home, where the battery goes on being measured once it is available.
    */
   boolean mayShowOwnUse(long inputMillis) {
-    measurableMillis = measurableMillis == NO_TIME ? statusMillis : measurableMillis;
-    return hasRecentReading(inputMillis)
-        ? (monitor.hasOutput || region.findCurrentBatch() != null) && monitor.showsOwnUse()
-        : statusMillis - measurableMillis < ANSWER_TIMEOUT_MILLIS;
+    if (measurableMillis == NO_TIME) {
+      return true;
+    }
+    if (!hasRecentReading(inputMillis)) {
+      return statusMillis - measurableMillis < ANSWER_TIMEOUT_MILLIS + SILENCE_TIMEOUT_MILLIS;
+    }
+    return monitor.showsOwnUse()
+        && (monitor.hasOutput || region.table.hasHomes || region.findCurrentBatch() != null);
   }
 
   boolean hasRecentReading(long inputMillis) {

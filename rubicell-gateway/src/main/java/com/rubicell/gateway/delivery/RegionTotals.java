@@ -18,6 +18,7 @@ import com.rubicell.model.dispatch.RegionAvailability;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The sums over the reporting sessions of one region, collected during one second. */
 final class RegionTotals {
@@ -214,6 +215,13 @@ final class RegionTotals {
   void publishTo(ReportSender reportSender, GatewayRegion region, GatewayClock clock) {
     for (int index = 0; index < ownUseRows.size(); index++) {
       int row = ownUseRows.getInt(index);
+      // This follows the interval's readings, any of which may show that the region has homes.
+      if (table.hasFlag(row, AWAITS_OWN_USE)
+          && table.reportedOwnUse[row] == OwnUseTable.UNKNOWN
+          && !Objects.requireNonNull(table.findSession(row))
+              .mayShowOwnUse(clock.getNowMillis() - clock.getInputLagMillis())) {
+        table.reportedOwnUse[row] = OwnUseTable.NO_OUTPUT;
+      }
       // A new session may have replaced the one that was examined, or have no value yet.
       if (table.reportedOwnUse[row] != OwnUseTable.UNKNOWN) {
         reportSender.addOwnUse(region.regionIndex, table.offsets[row], table.reportedOwnUse[row]);

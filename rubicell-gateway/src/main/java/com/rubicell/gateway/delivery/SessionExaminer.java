@@ -3,7 +3,6 @@ package com.rubicell.gateway.delivery;
 import com.rubicell.dispatch.delivery.message.DeliveryTiming;
 import com.rubicell.dispatch.delivery.message.OffsetValues;
 import com.rubicell.dispatch.delivery.message.ReportSender;
-import com.rubicell.dispatch.fleet.OwnUseTable;
 import com.rubicell.model.dispatch.RegionAvailability;
 import java.util.Objects;
 
@@ -100,7 +99,7 @@ final class SessionExaminer {
    * Returns whether the battery's first own use has yet to be passed to the {@link ReportSender}.
    * One that follows a setpoint from before own use was journaled cannot be measured.
    */
-  private static boolean isAwaitingOwnUse(BatterySession session, long inputMillis) {
+  private static boolean isAwaitingOwnUse(BatterySession session) {
     SessionTable table = session.region.table;
     if (!table.hasFlag(session.row, SessionTable.AWAITS_OWN_USE)) {
       return false;
@@ -109,10 +108,7 @@ final class SessionExaminer {
       table.clearFlags(session.row, SessionTable.AWAITS_OWN_USE);
       return false;
     }
-    if (table.reportedOwnUse[session.row] == OwnUseTable.UNKNOWN
-        && !session.mayShowOwnUse(inputMillis)) {
-      table.reportedOwnUse[session.row] = OwnUseTable.NO_OUTPUT;
-    }
+    session.startMeasurement();
     return true;
   }
 
@@ -128,7 +124,7 @@ final class SessionExaminer {
     if (RegionAvailability.isAvailable(state) && roundTripMillis > clock.getLastingWindowMillis()) {
       return RegionAvailability.SLOW_LINK;
     }
-    if (RegionAvailability.isAvailable(state) && isAwaitingOwnUse(session, inputMillis)) {
+    if (RegionAvailability.isAvailable(state) && isAwaitingOwnUse(session)) {
       return RegionAvailability.OFFLINE;
     }
     return roundTripMillis > clock.getRecentWindowMillis()

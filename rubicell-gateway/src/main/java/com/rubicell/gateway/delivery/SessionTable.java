@@ -63,6 +63,9 @@ final class SessionTable {
 
   int sessionCount;
 
+  /** Whether any battery has had output without a setpoint. */
+  boolean hasHomes;
+
   /** Exceeds every offset that a row has had. */
   int offsetLimit;
 

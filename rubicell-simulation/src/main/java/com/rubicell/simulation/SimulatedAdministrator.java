@@ -163,7 +163,7 @@ final class SimulatedAdministrator {
     return regionId + (context.drawBoolean(0.8) ? "-large" : "-small");
   }
 
-  /** The leader carries these prices forward to all later periods. */
+  /** The leader carries these prices forward, except to the periods that a restore has reset. */
   void importPrices() {
     long period = context.simulation().getTimeMillis() / 1000 / context.settings().periodSeconds();
     List<BidOfferPrices.RegionPrices> prices =
@@ -171,6 +171,9 @@ final class SimulatedAdministrator {
             .mapToObj(index -> new BidOfferPrices.RegionPrices(index, 12_000_000, 4_000_000))
             .toList();
     enqueueCommand(new Append(new BidOfferPrices(CALLER, period + 2, prices)));
+    for (long unconfirmed : cluster.priceChecker.listUnconfirmedPeriods(period)) {
+      enqueueCommand(new Append(new BidOfferPrices(CALLER, unconfirmed, prices)));
+    }
   }
 
   void publishRuleset() {

@@ -243,7 +243,8 @@ public final class ClusterRestorer {
         .forEach(lastEntries::add);
     lastEntries.addAll(gapEditor.listDeferredApprovals());
     long idlePeriod = idleMillis / 1000 / settings.periodSeconds();
-    if (dispatch.hasGap() && state.copyRulesets().usesMarketInputs(idlePeriod, Long.MAX_VALUE)) {
+    if ((dispatch.hasGap() || !isComplete)
+        && state.copyRulesets().usesMarketInputs(idlePeriod, Long.MAX_VALUE)) {
       lastEntries.add(new PriceReset());
     }
     for (DispatchEntry entry : lastEntries) {

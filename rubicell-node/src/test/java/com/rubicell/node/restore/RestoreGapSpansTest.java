@@ -149,6 +149,30 @@ class RestoreGapSpansTest extends RestoreFixture {
             .getLast());
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false"})
+  void carriesNoPricesIfTheEndOfTheJournalMayBeLost(int replicaCount, boolean isReset)
+      throws IOException {
+    appendEntry(
+        dispatchLog,
+        1,
+        new RulesetEntry(
+            "test",
+            settings.settlementStartSecond() / settings.periodSeconds(),
+            new Ruleset.GbBalancing(4, 0, 30).toCanonicalJson()));
+    for (int replica = 0; replica < replicaCount; replica++) {
+      writeReplica("dispatch-" + replica, dispatchLog, dispatchLog.size());
+    }
+
+    var _ = createRestorer(false).restoreCluster();
+
+    assertEquals(
+        isReset,
+        readLog("dispatch-1").stream()
+            .flatMap(entry -> DispatchEntry.decode(entry).stream())
+            .anyMatch(PriceReset.class::isInstance));
+  }
+
   /** Returns the restored log, up to the replacement of the discarded instruction. */
   private List<Entry> restoreUnderGbBalancing(long keptLeadMillis, long leadMillis)
       throws IOException {

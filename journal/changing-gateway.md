@@ -69,6 +69,7 @@ and which setpoints those have. The leader already had both: each gateway's rost
 | The same after 500 ms | Not built. Each short pause of a gateway would refuse feasible instructions, and re-split every region twice |
 
 In 600 field batteries at 1,500 kW, a reversal to -150 kW 1.5 s after the loss is 126 to 145 kW off from 8 to 10 s, while inverters still ramp, and 32 to 75 kW while the leases end. The lost third gives 500 kW.
+That remainder is an excess of up to a sixth of the lost power. The lost batteries may take longer to ramp down than the running ones take to rise, but that is untraced.
 
 **Cost.** Under a newer level, the returns of lost batteries cause re-splits, at most four a second in each region. In `simulate-faults --site-loss`, four seeds, the leader is 43% busy meanwhile instead of 32%, and the longest acknowledgement takes 227 ms instead of 219 ms. A first version that read every roster took 52%.
 An instruction that needs the lost batteries is refused from 2 s after the loss, even if they return a second later.

@@ -5,5 +5,5 @@
 - **Cause:** a battery that began a session without its power got only 22 s, so that a dead one that keeps reconnecting is found. That assumed that 27 s had passed, and counted them again if the gateway was the same.
 - **Fix:** it applies only if the level began at least 27 s ago, and replaces the seconds that the gateway has counted.
 - **Tried:** removing the rule. A dead battery that reconnects each 30 s then stayed available.
-- **Cost:** under levels less than 27 s apart, a dead battery needs 49 s in one session to be flagged. Its power is compensated meanwhile.
+- **Cost:** a dead battery that loses its setpoint at a reconnection is no longer flagged then. Under levels less than 27 s apart, it needs 49 s in one session. Its power is compensated meanwhile.
 - **Test:** `ReconnectedInverterTest`.

@@ -182,14 +182,15 @@ class ControlLoopTest {
     connectFleet(3);
     TestInverter failed = inverters.getFirst();
     failed.response = _ -> standbyWatts;
-    instructPower(9_000);
-    fixture.runForMillis(30_000);
-    assertEquals(0, fixture.listRegions().getFirst().notDeliveringCount());
-    for (int seconds = 60; seconds <= 240; seconds += 30) {
+    // This level needs all three, so the battery gets a setpoint again after its reconnection.
+    instructPower(13_000);
+    for (int seconds = 30; seconds <= 240; seconds += 30) {
       fixture.runForMillis(30_000);
-      assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
+      assertEquals(seconds < 60 ? 0 : 1, fixture.listRegions().getFirst().notDeliveringCount());
       fixture.connectInverter("north-0", failed);
     }
+    instructPower(9_000);
+    fixture.runForMillis(3_000);
     fixture.awaitLeader().environment().crash();
     assertOutputHolds(9_000, 0);
     assertEquals(1, fixture.listRegions().getFirst().notDeliveringCount());
@@ -432,7 +433,7 @@ class ControlLoopTest {
       assertEquals(1, ratios.setpointRatio() * percent / 100, 0.002, "seed " + seed);
       outputSum += ratios.outputRatio();
     }
-    assertEquals(1, outputSum / 3, rampWattsPerSecond < 10_000 ? 0.006 : 0.003);
+    assertEquals(1, outputSum / 3, maxDelaySeconds == 30 ? 0.005 : 0.003);
   }
 
   private record MeanRatios(double setpointRatio, double outputRatio) {}
@@ -491,8 +492,8 @@ class ControlLoopTest {
     inverters.stream()
         .filter(inverter -> inverter.outputWatts > 0)
         .forEach(inverter -> inverter.response = setpoint -> Math.min(setpoint, setpoint * 3 / 5));
-    fixture.simulation.runUntil(
-        () -> fixture.sumPowerWatts("north") > 3_000, Duration.ofSeconds(20));
+    fixture.runForMillis(20_000);
+    assertTrue(fixture.sumPowerWatts("north") > 3_000);
     instructPower(watts);
     fixture.runForMillis(1_000);
     assertEquals(watts, (double) fixture.sumPowerWatts("north"), Math.abs(watts) * 0.09);

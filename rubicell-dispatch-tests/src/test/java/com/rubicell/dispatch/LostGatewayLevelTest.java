@@ -15,17 +15,22 @@ class LostGatewayLevelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "-150000, 1500, false, false, 60000",
-    "-150000, 1500, true, false, 60000",
-    "-150000, 1500, true, true, 60000",
-    "-150000, 100, true, false, 60000",
-    "700000, 3000, true, false, 60000",
-    "700000, 100, false, false, 60000",
-    "700000, 1000, true, true, 14000",
-    "0, 1500, true, false, 14000",
+    "-150000, 1500, false, false, 60000, 90000",
+    "-150000, 1500, true, false, 60000, 90000",
+    "-150000, 1500, true, true, 60000, 90000",
+    "-150000, 100, true, false, 60000, 90000",
+    "700000, 3000, true, false, 60000, 50000",
+    "700000, 100, false, false, 60000, 50000",
+    "700000, 1000, true, true, 14000, 50000",
+    "0, 1500, true, false, 14000, 110000",
   })
   void othersOffsetItsBatteriesUntilTheyReturnOrTheirLeasesEnd(
-      long watts, int delayMillis, boolean hasHomes, boolean hasLeader, int lastReturnMillis) {
+      long watts,
+      int delayMillis,
+      boolean hasHomes,
+      boolean hasLeader,
+      int lastReturnMillis,
+      int leaseToleranceWatts) {
     var region = new FieldRegion(1, 600, BatteryModel.FIELD, hasHomes);
     instructPower(region, FIRST_WATTS);
     region.fixture.runForMillis(30_000);
@@ -36,7 +41,8 @@ class LostGatewayLevelTest {
     region.fixture.runForMillis(8_000 - delayMillis);
 
     for (int second = 8; second < 26; second += 2) {
-      double toleranceWatts = second < 18 ? TOLERANCE_WATTS : TOLERANCE_WATTS / 10;
+      double toleranceWatts =
+          second < 10 ? TOLERANCE_WATTS : second < 18 ? leaseToleranceWatts : TOLERANCE_WATTS / 10;
       assertEquals((double) watts, region.measureOutputWatts(2), toleranceWatts, "at " + second);
     }
   }

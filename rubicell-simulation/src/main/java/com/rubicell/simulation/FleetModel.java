@@ -66,7 +66,7 @@ final class FleetModel {
     return retirementSecondById.containsKey(batteryId);
   }
 
-  /** Returns whether a battery of the region has never been excluded or retired. */
+  /** Returns whether a battery of the region is neither excluded nor retired. */
   boolean hasBatteryInService(int regionIndex) {
     return batteryIds.stream()
         .filter(batteryId -> !hasRetirement(batteryId) && !excludedIds.contains(batteryId))
@@ -159,10 +159,10 @@ final class FleetModel {
               List.of(),
               new int[0],
               new int[0]));
-    } else if (payload instanceof BatteryExclusion exclusion && exclusion.excluded()) {
+    } else if (payload instanceof BatteryExclusion exclusion) {
       Arrays.stream(exclusion.batteryIndexes())
           .mapToObj(this::getBatteryId)
-          .forEach(excludedIds::add);
+          .forEach(exclusion.excluded() ? excludedIds::add : excludedIds::remove);
     } else if (payload instanceof ExclusionById exclusion) {
       excludedIds.addAll(exclusion.batteryIds());
     } else if (payload instanceof RatingChange change) {

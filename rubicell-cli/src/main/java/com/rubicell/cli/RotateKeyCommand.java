@@ -180,7 +180,7 @@ final class RotateKeyCommand implements Callable<Integer> {
   }
 
   /**
-   * Returns the seal at which the journal ends the settler's newest key, as it does after a
+   * Returns the seal at which the journal ends one of the settler's keys early, as it does after a
    * rotation that failed before it wrote the trust file. Throws if {@code trustFile} may lack a key
    * that has signed, since the auditors' statements would not verify with it.
    */
@@ -192,7 +192,7 @@ final class RotateKeyCommand implements Callable<Integer> {
       for (TrustedKey key : trustFile.keys()) {
         long endSeal = revocations.getRetirementSeal(formatPublicKey(key));
         if (key.signer().role() != NodeRole.SETTLER
-            || key.lastSeal() != TrustedKey.UNBOUNDED
+            || key.lastSeal() < endSeal
             || endSeal == Long.MAX_VALUE) {
           continue;
         }
@@ -204,7 +204,9 @@ final class RotateKeyCommand implements Callable<Integer> {
                   + endSeal
                   + "; use a cluster directory from after that rotate-key");
         }
-        firstSeal = key.signer().equals(settler) ? Optional.of(endSeal) : firstSeal;
+        if (key.signer().equals(settler)) {
+          firstSeal = Optional.of(Math.min(endSeal, firstSeal.orElse(endSeal)));
+        }
       }
       return firstSeal;
     }
@@ -218,10 +220,10 @@ final class RotateKeyCommand implements Callable<Integer> {
                 statement.seal() >= firstSeal && statement.signers().contains(settler.toString()));
   }
 
-  /** Journals the end of each key, the newest first. The leader ignores a repetition. */
+  /** Journals the end of each key, the oldest first, since that one may be signing. */
   private void retireKeys(List<TrustedKey> keys, long firstSeal) throws IOException {
     try (ApiClient apiClient = connection.createApiClient(AccessRole.ADMINISTRATOR)) {
-      for (TrustedKey key : keys.reversed()) {
+      for (TrustedKey key : keys) {
         retireKey(apiClient, formatPublicKey(key), Math.min(key.lastSeal(), firstSeal - 1) + 1);
       }
     } catch (IOException e) {

@@ -54,6 +54,7 @@ class RotateKeyCommandTest {
   private volatile List<StatementSummary> statements = List.of();
   private volatile long lastSeal;
   private volatile boolean commitsChanges = true;
+  private volatile int maxRevocationCount = Integer.MAX_VALUE;
   private volatile boolean answersChanges = true;
 
   @AfterEach
@@ -119,6 +120,24 @@ class RotateKeyCommandTest {
   }
 
   @Test
+  void completesARotationThatFailedBetweenTwoRetirements() throws IOException {
+    createCluster(/* periodCount= */ 40);
+    lastSeal = 40;
+    assertEquals(0, runCommand("settler-0", "--first-seal=1000"));
+    String signingKey = revocationKeys.getFirst().replace("#1000", "");
+    maxRevocationCount = 2;
+    assertEquals(1, runCommand("settler-0"));
+    assertEquals(signingKey + "#43", revocationKeys.getLast());
+    maxRevocationCount = Integer.MAX_VALUE;
+    lastSeal = 50;
+
+    assertEquals(0, runCommand("settler-0"));
+
+    assertEquals(43, readKeys().getLast().firstSeal());
+    assertEquals(0, runCommand("settler-1"));
+  }
+
+  @Test
   void activatesAReceiptKeyOnlyOnceTheOldOneIsRetired() throws IOException {
     createCluster(/* periodCount= */ 1);
     NodeId api = NodeId.parse("api-0");
@@ -158,6 +177,10 @@ class RotateKeyCommandTest {
       return;
     }
     JsonNode body = MAPPER.readTree(exchange.getRequestBody());
+    if (revocationKeys.size() == maxRevocationCount) {
+      sendJson(exchange, 500, Map.of());
+      return;
+    }
     if (commitsChanges) {
       revocationKeys.add(body.get("signing_key").asText() + "#" + body.get("first_seal"));
     }

@@ -30,6 +30,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Settlement and restore
 
+- A fleet at its level was charged 24 to 26 pence in the period in which some of its homes first connected, in four regions. A newcomer is listed offline with 0 W, so its readings do not count in a window that lacks one, while the baseline has its own use.
 - A gap that holds a `rating_restatement` leaves its ruleset in force without it.
 - An audit that always lags a shared witness may raise `witness`.
 - `restore` and `journal history` have no timeout for a hung directory mount.

@@ -1,5 +1,7 @@
 package com.rubicell.dispatch.split;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import com.rubicell.testkit.KnownIssue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.rubicell.dispatch.DispatchState;
@@ -31,6 +33,32 @@ class OfferCostTest {
 
   @Test
   void findsAnOfferForEachBlockAndSellsNothingThatIsMissing() {
+    List<Long> offers = bookBlocks();
+
+    assertEquals(
+        0,
+        Arrays.stream(createPlanner().getProjection(0).computeMissingWattHours(Effort.FULL)).sum());
+    assertEquals(0, Collections.frequency(offers, 0L));
+  }
+
+  /** Four threads have 45 s for the first request, and a step takes about 60 ns. */
+  @Test
+  void declares330SoldOutRegionsBeforeTheFirstRequestTimesOut() {
+    bookBlocks();
+    long maxStepCount = 4 * 45_000_000_000L / 60 / 330;
+    BookingPlanner planner = createPlanner();
+    for (int row = 0; row < 97 && planner.countSteps() <= maxStepCount; row++) {
+      long startMillis = 60_000 + (long) row * BLOCK_MILLIS;
+      var _ = planner.captureOffer(0, new Span(startMillis, startMillis + BLOCK_MILLIS)).computeRange();
+    }
+
+    KnownIssue.expectFailure(
+        "the declarations of hundreds of sold-out regions take minutes",
+        () -> assertTrue(planner.countSteps() <= maxStepCount, "steps=" + planner.countSteps()));
+  }
+
+  /** Returns the offer for each block. */
+  private List<Long> bookBlocks() {
     enrolFleet();
     List<Integer> blocks = new ArrayList<>(IntStream.range(0, 48).boxed().toList());
     Collections.shuffle(blocks, random);
@@ -52,10 +80,7 @@ class OfferCostTest {
               0,
               new ArrayList<>());
     }
-    assertEquals(
-        0,
-        Arrays.stream(createPlanner().getProjection(0).computeMissingWattHours(Effort.FULL)).sum());
-    assertEquals(0, Collections.frequency(offers, 0L));
+    return offers;
   }
 
   private BookingPlanner createPlanner() {

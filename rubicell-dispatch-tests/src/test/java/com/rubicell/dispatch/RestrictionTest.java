@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One region, with the batteries in-0 to in-3 in the zone z, and out-0 to out-3 in none. */
@@ -283,6 +284,25 @@ final class RestrictionTest {
     fixture.getReplicas().forEach(replica -> replica.environment().crash());
     fixture.runForMillis(8_000);
     assertEquals(levelWatts, fixture.sumPowerWatts(""));
+    assertEquals(0, fixture.sumPowerWatts("in-0"));
+  }
+
+  /** Setpoints end a second before a restriction, and are replaced a second before that. */
+  @ParameterizedTest
+  @CsvSource({"2000, 100", "0, 2100"})
+  void keepsABookingsPowerBeforeAnOptOutThatFollowsIt(int delayMillis, int leadMillis) {
+    var bookings = new BookingFixture(fixture, getTimeMillis());
+    requireAdded(createOptOut("away", 45_000 + delayMillis, HOUR_MILLIS, "in-0"));
+    bookings.bookNorth("first", 5, 45, 40_000);
+    bookings.bookNorth("second", 45, 85, 20_000);
+
+    fixture.runForMillis(bookings.originMillis + 45_000 - leadMillis - getTimeMillis());
+
+    assertEquals(40_000, fixture.sumPowerWatts(""));
+    fixture.runForMillis(leadMillis - 50);
+    assertTrue(fixture.sumPowerWatts("") >= 35_000);
+    bookings.runUntil(47);
+    assertEquals(20_000, fixture.sumPowerWatts(""));
     assertEquals(0, fixture.sumPowerWatts("in-0"));
   }
 

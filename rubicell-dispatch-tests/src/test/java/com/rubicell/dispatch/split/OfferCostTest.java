@@ -1,8 +1,7 @@
 package com.rubicell.dispatch.split;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import com.rubicell.testkit.KnownIssue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.rubicell.dispatch.DispatchState;
 import com.rubicell.dispatch.fleet.Direction;
@@ -14,6 +13,7 @@ import com.rubicell.model.dispatch.Enrolment;
 import com.rubicell.model.dispatch.RegionAvailability;
 import com.rubicell.model.dispatch.Span;
 import com.rubicell.protocol.ClusterSettings;
+import com.rubicell.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,7 +49,8 @@ class OfferCostTest {
     BookingPlanner planner = createPlanner();
     for (int row = 0; row < 97 && planner.countSteps() <= maxStepCount; row++) {
       long startMillis = 60_000 + (long) row * BLOCK_MILLIS;
-      var _ = planner.captureOffer(0, new Span(startMillis, startMillis + BLOCK_MILLIS)).computeRange();
+      var _ =
+          planner.captureOffer(0, new Span(startMillis, startMillis + BLOCK_MILLIS)).computeRange();
     }
 
     KnownIssue.expectFailure(

@@ -87,6 +87,27 @@ public final class SetpointLimits {
             > assignedEndMillis;
   }
 
+  /**
+   * Returns whether {@code extended} would lose power to a restriction that starts only after its
+   * span. Setpoints that end at {@code assignedEndMillis} then stay to the span's end or, if they
+   * end within the margin before it, until that margin before their own end.
+   */
+  public static boolean isExtensionPremature(
+      DispatchState state, Level extended, long assignedEndMillis, long timeMillis) {
+    long marginMillis = RegionRestrictions.TIMING_MARGIN_MILLIS;
+    long spanEndMillis = extended.span().endMillis();
+    if (assignedEndMillis < spanEndMillis
+        && (assignedEndMillis < spanEndMillis - marginMillis
+            || timeMillis >= assignedEndMillis - marginMillis)) {
+      return false;
+    }
+    LimitedRegion later =
+        limitRegion(state, extended.regionIndex(), timeMillis, extended.profile().getEndMillis());
+    BatteryLimits presentLimits =
+        limitRegion(state, extended.regionIndex(), timeMillis, assignedEndMillis).limits();
+    return !later.limits().equals(presentLimits) && !hasAmplePower(later, extended.profile());
+  }
+
   /** Returns whether the batteries have the power for the level and the released homes. */
   private static boolean hasAmplePower(LimitedRegion region, Profile level) {
     long homeWatts = region.findUncontrolledHomes().ownUseWatts();

@@ -84,7 +84,8 @@ public final class BookingStarter {
     }
     // These setpoints had no room for all points, or the adjacent span was booked after them.
     Level extended = level.getRemainder(timeMillis, endMillis);
-    if (extended.profile().getEndMillis() <= assignedEndMillis) {
+    if (extended.profile().getEndMillis() <= assignedEndMillis
+        || SetpointLimits.isExtensionPremature(state, extended, assignedEndMillis, timeMillis)) {
       return false;
     }
     resplits.appendResplit(extended, assignment.startIndex(), timeMillis);

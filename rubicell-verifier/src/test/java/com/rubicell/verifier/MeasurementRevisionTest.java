@@ -14,6 +14,7 @@ import com.rubicell.model.dispatch.OfflineBatteries;
 import com.rubicell.model.reading.ReadingBatchBuilder;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.statement.Statement;
+import com.rubicell.testkit.KnownIssue;
 import com.rubicell.vectors.BundleSigner;
 import com.rubicell.vectors.SyntheticJournals;
 import com.rubicell.vectors.SyntheticSettler;
@@ -178,6 +179,36 @@ class MeasurementRevisionTest {
     instructRegion(measuredWatts, 5000, 1000, lateWatts, 2000);
 
     assertEquals(expectedWatts, getBaselineWatts(settleUntilStable()));
+  }
+
+  /**
+   * Batteries 1 and 2 fall silent within the period, at 1 kW each. Battery 1 then exports 3 kW and
+   * sends those readings late, and battery 2 never sends any.
+   */
+  @Test
+  void followsALateBatteryBesideOneThatStaysSilent() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000);
+    appendLateReadings(1, 3000);
+    instructRegion(3000, 5000, 1000, 3000, 1000);
+    long baselineWatts = getBaselineWatts(settleUntilStable());
+
+    KnownIssue.expectFailure(
+        "no entry has the own use of a battery that falls silent within a period",
+        () -> assertEquals(5000, baselineWatts));
+  }
+
+  /** Battery 2 goes from 1 kW to 3 kW, and never sends its readings of the measured seconds. */
+  @Test
+  void paysNothingForWithheldReadingsOfTheMeasuredSeconds() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000, 1000);
+    instructRegion(3000, 5000, 1000, 1000, 3000);
+    long netPence = settleUntilStable().netPence();
+
+    KnownIssue.expectFailure(
+        "a missing reading of a measured second counts as the stored own use",
+        () -> assertEquals(0, netPence));
   }
 
   /** The offline battery 2 has a coarse meter, and sends only its readings of 0 J. */

@@ -35,6 +35,8 @@ named `collected-*` hold the smaller ones of an area.
 - [Bookings as spans](bookings.md)
 - [Projecting energy through a schedule](booked-energy.md)
 - [Exact offers](exact-offers.md)
+- [Offers with unequal homes](unequal-homes.md)
+- [Finding the bookings that become short](booking-monitor.md)
 - [Restrictions](restrictions.md)
 - [The cost of restrictions](restriction-cost.md)
 - [Large requests for restrictions](large-restriction-requests.md)
@@ -82,6 +84,7 @@ named `collected-*` hold the smaller ones of an area.
 - [The Java client's outbox](client-outbox.md)
 - [A reading's rank is journaled](early-reading-rank.md)
 - [A hub's reading names its battery](named-readings.md)
+- [Readings that a hub may not report yet](quarantined-readings.md)
 - [A shard under overload](shard-overload.md)
 
 ## Settlement and audits
@@ -100,6 +103,7 @@ named `collected-*` hold the smaller ones of an area.
 - [Paying against a baseline, with readings missing](baseline-rule.md)
 - [The baseline of a region for which none was imported](measured-baseline.md)
 - [A baseline for the batteries that a region has](baseline-of-the-enrolled-batteries.md)
+- [Revising a measured baseline](revised-measurements.md)
 - [Baselines from history](baselines-from-history.md)
 - [Meter corrections](meter-corrections.md)
 - [Dividing a month among households](payout.md)

@@ -13,6 +13,8 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - At `1de5a231`, simulation seed 702699 has a battery whose setpoints expire six times in 3 s while it stays available. Its link may be narrow; that is untraced.
 - A resent status has an old uptime, which `BatteryLink.recordUptime` takes for a reboot.
 - A device that never subscribes, and whose readings are 3 s old, postpones its subscription timeout without a limit.
+- In simulation seed 701657 at `b66352c7`, a hub looked its batteries up just before their enrolment, and none was attached 10 s later. Seed 703339 at `1de5a231` is a race of the harness: a random instruction displaces the probe.
+- `GET /v1/telemetry?regions=R` answers 404 until the first sample after the import that created the region.
 
 ## Power and energy
 
@@ -23,6 +25,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Readings
 
+- Two hubs filled the quarantine in 35 s, and blocked a third. With 117,500 ids in it, a release took minutes. A battery that is imported without `--enrolled-from` loses its quarantined readings without a warning.
 - libmosquitto's `mosquitto_loop_forever` returned when a DISCONNECT for withheld messages was due, and the hub did not reconnect. Seen once.
 - A libmosquitto hub without Request Problem Information whose window is full of invalid messages may get no later one through.
 - A Paho hub that keeps withheld messages until its packet ids wrap gets `MQTT_ERR_QUEUE_SIZE` for those ids.
@@ -38,6 +41,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Clients and certificates
 
+- Two `rubicell openadr` for different servers, with one `client_name` and a common region, may cancel each other's bookings. An event that moves to another program keeps its price.
 - OpenADR: a 5xx for one program fails the whole poll of a target.
 - `authority move-clients --not-leaked` releases the directory's lock between its two changes.
 - A market import takes two heartbeats a period, so 200,000 periods could take 5 of the command's 6 hours. Over HTTP/1.1, a silently dropped import is awaited that long.

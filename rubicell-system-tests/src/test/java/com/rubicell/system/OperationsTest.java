@@ -314,7 +314,8 @@ class OperationsTest {
             """
             rule_files: ["%s"]
             tests:
-              - input_series:
+              - interval: 1m
+                input_series:
                   - {series: 'rubicell_settler_pending_corrections{instance="waiting"}', values: 1x35}
                   - {series: 'rubicell_settler_pending_corrections{instance="busy"}', values: 9x15 0 9x18}
                 promql_expr_test:

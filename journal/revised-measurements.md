@@ -24,10 +24,12 @@ A new baseline can reverse a second's direction. The period's readings are then 
 Always replacing the leader's value with the readings' mean would revise every instructed period, because telemetry is about 2 s old. So a measurement changes only if a reading is late or corrected.
 
 The readings' sum alone would drop the batteries that never report, and those that joined later. What the leader assumed for them is the difference between its value and the timely readings.
-Offline entries explain that difference battery by battery. My first version shared the rest equally, and a tester showed that this spoils a right value: late readings of 0 J took the part of five newcomers, and 2 MW became 1.17 MW.
+My first version shared that equally, and a tester showed that this spoils a right value: late readings of 0 J took the part of five newcomers, and 2 MW became 1.17 MW.
+The second took an offline entry's own use for what the leader had assumed, and replaced it with the readings. But that entry is from another time, and the leader also measures readings that are journaled late: [1.17 MW became 0.59 MW](bugs/own-use-of-another-time.md).
 A revision now moves to the nearest value that the readings allow, with each missing one anywhere within its battery's rating. The truth is among those values, so no revision and no selection of readings ends further from it than the leader was.
 
-The result is exact for a listed battery that has sent all its readings, and for the others once all of them have. Until then their ratings hide that much of an error, so an outage within one period may stay uncorrected in a region that has newcomers or lost readings.
+The result is exact once every battery has sent its readings, apart from offline ones without a reading in the instructed period. That period counts them at their own use, and so does the revision.
+Until then the others' ratings hide that much of an error, so an outage may stay uncorrected in a region that has newcomers or lost readings.
 Journaling what the leader assumed for each battery that falls silent would close that gap. A meter correction of a battery that has no reading in the measured seconds, or was in an instructed region, changes nothing.
 
 A battery that never sends its measured seconds keeps its stored own use, so withholding them can pay. No rule avoids that: its journal equals that of a battery whose meter was off, and that must cost nothing.

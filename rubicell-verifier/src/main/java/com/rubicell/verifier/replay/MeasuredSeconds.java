@@ -5,8 +5,6 @@ import com.rubicell.model.dispatch.MeasuredBaseline.Measurement;
 import com.rubicell.settlement.Rounding;
 import com.rubicell.settlement.Ruleset;
 import com.rubicell.settlement.period.AssessmentPlan;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -23,15 +21,9 @@ final class MeasuredSeconds {
   private final int[] batteryIndexes;
   private final BitSet[] positionsBySecond;
   private final BatterySums[] sumsByPosition;
-  private final Int2IntMap ownUseWattsByPosition = new Int2IntOpenHashMap();
   private boolean isOutdated;
 
   private static final class BatterySums {
-    /** The original values that the leader could measure. */
-    long timelyJoules;
-
-    int timelyCount;
-
     /** The corrected values that count, and what corrections added to them. */
     long joules;
 
@@ -57,11 +49,6 @@ final class MeasuredSeconds {
     return measurement;
   }
 
-  /** Records the own use of an offline battery, unless it has one. */
-  void addOwnUse(int position, int watts) {
-    ownUseWattsByPosition.putIfAbsent(position, watts);
-  }
-
   /** Returns whether {@code second} is measured, and this is the battery's first reading of it. */
   boolean claimReading(int position, long second) {
     long offset = second - measurement.startSecond();
@@ -83,10 +70,6 @@ final class MeasuredSeconds {
     BatterySums sums = sumsByPosition[position];
     boolean isTimely = ageMillis <= MAX_TIMELY_AGE_MILLIS;
     isOutdated |= !isTimely || correctedJoules != joules;
-    if (isTimely) {
-      sums.timelyJoules += joules;
-      sums.timelyCount++;
-    }
     if (!isTimely && namesInstruction) {
       sums.instructedCount++;
     } else if (isEligible) {
@@ -104,15 +87,22 @@ final class MeasuredSeconds {
   /**
    * Returns the power nearest to the leader's that the readings allow. It lies between that and the
    * true one, whichever readings are missing.
+   *
+   * @param silentBatteries the batteries that the instructed period counts at their own use
    */
-  long computeWatts(AssessmentPlan plan) {
+  long computeWatts(AssessmentPlan plan, BitSet silentBatteries) {
     boolean isCapped = false;
-    long listedJoules = 0;
-    long unlistedJoules = secondCount * measurement.watts();
+    long leaderJoules = secondCount * measurement.watts();
     long minJoules = 0;
     long maxJoules = 0;
     for (int position = 0; position < sumsByPosition.length; position++) {
       BatterySums sums = sumsByPosition[position];
+      if (sums.count == 0 && silentBatteries.get(batteryIndexes[position])) {
+        long ownUseJoules = (long) secondCount * plan.getOwnUseWatts(batteryIndexes[position]);
+        minJoules += ownUseJoules;
+        maxJoules += ownUseJoules;
+        continue;
+      }
       int count = sums.count == 0 ? 0 : sums.count + sums.instructedCount;
       long joules = count == 0 ? 0 : sums.joules * count / sums.count;
       long exportJoules = plan.getMaxExportJoules(batteryIndexes[position]);
@@ -121,34 +111,23 @@ final class MeasuredSeconds {
       long lowerCap = -secondCount * importJoules - Ruleset.METER_STEP_JOULES;
       isCapped |= joules > upperCap || joules < lowerCap;
       long missingCount = (long) secondCount - count;
-      long least =
+      minJoules +=
           Math.clamp(
               joules - missingCount * (importJoules + Ruleset.METER_STEP_JOULES),
               lowerCap,
               upperCap);
-      long greatest =
+      maxJoules +=
           Math.clamp(
               joules + missingCount * (exportJoules + Ruleset.METER_STEP_JOULES),
               lowerCap,
               upperCap);
-      if (ownUseWattsByPosition.containsKey(position)) {
-        long assumedJoules =
-            sums.timelyJoules
-                + (long) (secondCount - sums.timelyCount) * ownUseWattsByPosition.get(position);
-        unlistedJoules -= assumedJoules;
-        listedJoules += Math.clamp(assumedJoules + sums.correctionJoules, least, greatest);
-      } else {
-        unlistedJoules += sums.correctionJoules;
-        minJoules += least;
-        maxJoules += greatest;
-      }
+      leaderJoules += sums.correctionJoules;
     }
     if (!isOutdated && !isCapped) {
       return measurement.watts();
     }
     return Math.clamp(
-        Rounding.divideAndRound(
-            listedJoules + Math.clamp(unlistedJoules, minJoules, maxJoules), secondCount),
+        Rounding.divideAndRound(Math.clamp(leaderJoules, minJoules, maxJoules), secondCount),
         -InstructionRequest.MAX_WATTS,
         InstructionRequest.MAX_WATTS);
   }

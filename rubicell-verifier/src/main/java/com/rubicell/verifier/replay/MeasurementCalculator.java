@@ -32,10 +32,13 @@ final class MeasurementCalculator {
   private final int[] positions;
   private final Map<Step, MeasuredSeconds> secondsByStep = new LinkedHashMap<>();
 
-  /** The batteries that are offline with an own use of 0 W, and have no reading in the period. */
+  /** The offline batteries that have no reading in the period. */
+  private final BitSet silentBatteries = new BitSet();
+
+  /** The silent batteries with an own use of 0 W. */
   private final BitSet switchedOffBatteries = new BitSet();
 
-  /** The others with an own use of 0 W, which the leader may have dropped from its value. */
+  /** The other offline batteries with 0 W, whose own use the leader may have dropped. */
   private final BitSet returnedBatteries = new BitSet();
 
   /** The readings of a battery that was then in one of {@code instructedRegions} are left out. */
@@ -52,16 +55,17 @@ final class MeasurementCalculator {
           step, new MeasuredSeconds(original, batteriesByRegion[original.regionIndex()]));
     }
     AssessmentPlan plan = revision.inputs().assessmentPlan().orElseThrow();
-    for (int battery = 0; battery < positions.length; battery++) {
-      returnedBatteries.set(
-          battery, plan.isEverOffline(battery) && plan.getOwnUseWatts(battery) == 0);
-    }
-    if (!returnedBatteries.isEmpty()) {
+    int[] offlineBatteries =
+        IntStream.range(0, positions.length).filter(plan::isEverOffline).toArray();
+    if (offlineBatteries.length > 0) {
       BatteryTotals totals = revision.totalsSupplier().get();
-      returnedBatteries.stream()
-          .filter(battery -> totals.getReadingCount(battery) == 0)
-          .forEach(switchedOffBatteries::set);
-      returnedBatteries.andNot(switchedOffBatteries);
+      for (int battery : offlineBatteries) {
+        boolean isSilent = totals.getReadingCount(battery) == 0;
+        silentBatteries.set(battery, isSilent);
+        if (plan.getOwnUseWatts(battery) == 0) {
+          (isSilent ? switchedOffBatteries : returnedBatteries).set(battery);
+        }
+      }
     }
   }
 
@@ -94,20 +98,13 @@ final class MeasurementCalculator {
               period ->
                   secondsByPeriod.computeIfAbsent(period, _ -> new ArrayList<>()).add(seconds));
     }
-    addOwnUse(inputs, List.copyOf(secondsByStep.values()));
     secondsByPeriod.forEach(
         (period, seconds) ->
-            sourceFinder
-                .apply(period)
-                .ifPresent(
-                    source -> {
-                      addOwnUse(source.inputs(), seconds);
-                      addReadings(source, seconds);
-                    }));
+            sourceFinder.apply(period).ifPresent(source -> addReadings(source, seconds)));
     var rows = new ArrayList<MeasurementRevision.Row>();
     secondsByStep.forEach(
         (step, seconds) -> {
-          long watts = seconds.computeWatts(inputs.assessmentPlan().orElseThrow());
+          long watts = seconds.computeWatts(inputs.assessmentPlan().orElseThrow(), silentBatteries);
           if (watts != step.measurement().watts()) {
             rows.add(new MeasurementRevision.Row(step.original(), watts));
           }
@@ -128,31 +125,6 @@ final class MeasurementCalculator {
   private static LongStream streamPeriods(Measurement measurement, int periodSeconds) {
     return LongStream.rangeClosed(
         measurement.startSecond() / periodSeconds, (measurement.endSecond() - 1) / periodSeconds);
-  }
-
-  /**
-   * Adds the own use of the batteries that are offline in {@code source}. Unless a battery is
-   * switched off, 0 W can stand for a value that the leader has learnt and added since.
-   */
-  private void addOwnUse(PeriodInputs source, List<MeasuredSeconds> allSeconds) {
-    if (!source.ruleset().hasOwnUseRule()) {
-      return;
-    }
-    AssessmentPlan plan = source.assessmentPlan().orElseThrow();
-    Map<Integer, List<MeasuredSeconds>> secondsByRegion =
-        allSeconds.stream()
-            .collect(Collectors.groupingBy(seconds -> seconds.getMeasurement().regionIndex()));
-    int batteryCount = Math.min(positions.length, source.fleet().getBatteryCount());
-    for (int battery = 0; battery < batteryCount; battery++) {
-      if (positions[battery] != PeriodFleet.NO_POSITION
-          && plan.isEverOffline(battery)
-          && (plan.getOwnUseWatts(battery) != 0 || switchedOffBatteries.get(battery))) {
-        for (MeasuredSeconds seconds :
-            secondsByRegion.getOrDefault(fleet.regionIndexes()[battery], List.of())) {
-          seconds.addOwnUse(positions[battery], plan.getOwnUseWatts(battery));
-        }
-      }
-    }
   }
 
   private void addReadings(SettledInputs source, List<MeasuredSeconds> allSeconds) {

@@ -267,6 +267,40 @@ class MeasurementRevisionTest {
     assertEquals(3000, getBaselineWatts(settleUntilStable()));
   }
 
+  /** The clock of battery 1 is 4 s slow, so its readings are timely. Those of 2 are late. */
+  @Test
+  void leavesOutTimelyReadingsThatNameAnInstruction() throws IOException {
+    startJournals(5);
+    for (int second = 0; second < IDLE_SECOND_COUNT; second++) {
+      var batch = new ReadingBatchBuilder();
+      batch.addReading(0, second, 1000, 0);
+      batch.addReading(1, second, second < 11 ? 1000 : 5000, second < 11 ? 0 : 7);
+      journals.advanceTime(1000 * (START_SECOND + second) + 5500);
+      journals.appendReadings(0, PERIOD, batch.encode());
+    }
+    appendLateReadings(2, 1000);
+    instructRegion(3000, 7000, 1000, 5000, 1000);
+
+    assertEquals(3000, getBaselineWatts(settleUntilStable()));
+  }
+
+  /** Naming an instruction does not hide readings beyond the cap from the revision. */
+  @Test
+  void capsTimelyReadingsThatNameAnInstruction() throws IOException {
+    startJournals(5);
+    for (int second = 0; second < IDLE_SECOND_COUNT; second++) {
+      var batch = new ReadingBatchBuilder();
+      batch.addReading(0, second, 0, 0);
+      batch.addReading(1, second, 0, 0);
+      batch.addReading(2, second, -41_000, 7);
+      journals.advanceTime(1000 * (START_SECOND + second) + 1500);
+      journals.appendReadings(0, PERIOD, batch.encode());
+    }
+    instructRegion(-41_000, 5000, 0, 0, 0);
+
+    assertEquals(-5500 - 3600, getBaselineWatts(settleUntilStable()));
+  }
+
   @Test
   void allowsOneMeterStepInTheMeasuredSeconds() throws IOException {
     startJournals(5);

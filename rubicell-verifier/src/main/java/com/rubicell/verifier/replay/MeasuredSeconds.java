@@ -30,8 +30,11 @@ final class MeasuredSeconds {
     long correctionJoules;
     int count;
 
-    /** The late readings that name an instruction, as those of a slow clock do. */
+    /** The readings that name an instruction, as those of a slow clock do. */
     int instructedCount;
+
+    /** The original values that the leader could measure. */
+    long timelyJoules;
   }
 
   /** {@code batteryIndexes} is by position. */
@@ -70,7 +73,8 @@ final class MeasuredSeconds {
     BatterySums sums = sumsByPosition[position];
     boolean isTimely = ageMillis <= MAX_TIMELY_AGE_MILLIS;
     isOutdated |= !isTimely || correctedJoules != joules;
-    if (!isTimely && namesInstruction) {
+    sums.timelyJoules += isTimely && isEligible ? joules : 0;
+    if (namesInstruction) {
       sums.instructedCount++;
     } else if (isEligible) {
       sums.joules += correctedJoules;
@@ -109,7 +113,7 @@ final class MeasuredSeconds {
       long importJoules = plan.getMaxImportJoules(batteryIndexes[position]);
       long upperCap = secondCount * exportJoules + Ruleset.METER_STEP_JOULES;
       long lowerCap = -secondCount * importJoules - Ruleset.METER_STEP_JOULES;
-      isCapped |= joules > upperCap || joules < lowerCap;
+      isCapped |= sums.timelyJoules > upperCap || sums.timelyJoules < lowerCap;
       long missingCount = (long) secondCount - count;
       minJoules +=
           Math.clamp(

@@ -100,6 +100,21 @@ class MeasurementRevisionTest {
     }
   }
 
+  /** The leader assumed the true 1 kW for battery 1, whose late readings are faulty. */
+  @Test
+  void addsNoCorrectionOfReadingsThatTheLeaderNeverMeasured() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000);
+    appendLateReadings(1, 250);
+    instructRegion(3000, 5000, 1000, 1000, 1000);
+    settleUntilStable();
+
+    var row = new Row("battery-1", START_SECOND, START_SECOND + 1800, 4_000_000, 0);
+    journals.appendMeterCorrection(PERIOD, "c1", List.of(row));
+
+    assertEquals(3000, getBaselineWatts(settleUntilStable()));
+  }
+
   /** Battery 0 idles behind a meter that shows half of the energy, and battery 1 delivers 3 kW. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

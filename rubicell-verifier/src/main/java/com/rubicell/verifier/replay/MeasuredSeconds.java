@@ -24,7 +24,7 @@ final class MeasuredSeconds {
   private boolean isOutdated;
 
   private static final class BatterySums {
-    /** The corrected values that count, and what corrections added to them. */
+    /** The corrected values that count, and what corrections added to the timely ones. */
     long joules;
 
     long correctionJoules;
@@ -78,7 +78,7 @@ final class MeasuredSeconds {
       sums.instructedCount++;
     } else if (isEligible) {
       sums.joules += correctedJoules;
-      sums.correctionJoules += (long) correctedJoules - joules;
+      sums.correctionJoules += isTimely ? (long) correctedJoules - joules : 0;
       sums.count++;
     }
   }

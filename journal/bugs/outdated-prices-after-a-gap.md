@@ -8,4 +8,4 @@
 - **Cost:** that import is one more step before dispatch resumes. No verifier can tell that a restore really lost prices, so a dishonest cluster could restate any. The statement therefore shows a restatement
   that changes final prices, and `audit` raises an alarm for it, as for a meter correction.
 - **Remains:** periods under the released algorithms keep the prices that survive, and so does a fixed baseline.
-- **Tests:** `LostPriceImportTest`, `MarketLeaderTest.refusesEveryPeriodAfterAPriceResetUntilPricesAreImported`, `BaselineRuleTest.restatesThePricesOfAClosedPeriod`, `AuditAlarmTest`, `RestoreGapSpansTest`.
+- **Tests:** `LostPriceImportTest`, `MarketRoutesTest`, `MarketLeaderTest.refusesEveryPeriodAfterAPriceResetUntilPricesAreImported`, `BaselineRuleTest.restatesThePricesOfAClosedPeriod`, `AuditAlarmTest`, `RestoreGapSpansTest`.

@@ -69,7 +69,7 @@ class DispatchAccessTest {
   void endsAnImportBeforeAPeriodThatALaterChangeHasSet(
       boolean hasVersion, int changedPeriodOffset, int expectedStatus) throws Exception {
     var simulation = new Simulation(1);
-    SETTINGS.getDispatchReplicas().forEach(nodeId -> startReplica(simulation, nodeId));
+    SETTINGS.getDispatchReplicas().forEach(nodeId -> startReplica(simulation, SETTINGS, nodeId));
     SimulatedEnvironment environment = simulation.startNode(NodeId.parse("api-0"));
     var client =
         new DispatchClient(environment, SETTINGS, new LeaderTracker(environment, SETTINGS));
@@ -141,7 +141,7 @@ class DispatchAccessTest {
   private static void sendExcessChange(ApiRequest request, boolean hasLeader) {
     var simulation = new Simulation(1);
     if (hasLeader) {
-      SETTINGS.getDispatchReplicas().forEach(nodeId -> startReplica(simulation, nodeId));
+      SETTINGS.getDispatchReplicas().forEach(nodeId -> startReplica(simulation, SETTINGS, nodeId));
     }
     SimulatedEnvironment environment = simulation.startNode(NodeId.parse("api-0"));
     var client =
@@ -156,14 +156,17 @@ class DispatchAccessTest {
     simulation.runFor(Duration.ofSeconds(1));
   }
 
-  private static void startReplica(Simulation simulation, NodeId nodeId) {
+  record Replica(SimulatedEnvironment environment, JournalReplica journal) {}
+
+  static Replica startReplica(Simulation simulation, ClusterSettings settings, NodeId nodeId) {
     var disk = new SimulatedDisk(simulation);
-    JournalReplica.format(disk, SETTINGS, nodeId);
+    JournalReplica.format(disk, settings, nodeId);
     SimulatedEnvironment environment = simulation.startNode(nodeId);
     disk.attach(environment);
     var journal =
         new JournalReplica(
-            environment, SETTINGS, ReplicaOptions.createSmall(SETTINGS, JournalIds.DISPATCH), disk);
-    journal.start(new DispatchReplica(environment, SETTINGS, journal));
+            environment, settings, ReplicaOptions.createSmall(settings, JournalIds.DISPATCH), disk);
+    journal.start(new DispatchReplica(environment, settings, journal));
+    return new Replica(environment, journal);
   }
 }

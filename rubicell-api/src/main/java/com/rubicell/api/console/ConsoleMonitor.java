@@ -201,7 +201,12 @@ public final class ConsoleMonitor {
       regions.set(i, regions.get(i).withSample(samples.get(i)));
     }
     return new FleetStatus(
-        status.index(), status.timeMillis(), status.shardCount(), status.lastSealNumber(), regions);
+        status.index(),
+        status.timeMillis(),
+        status.shardCount(),
+        status.lastSealNumber(),
+        status.firstUnconfirmedPeriod(),
+        regions);
   }
 
   private void discardSamples() {

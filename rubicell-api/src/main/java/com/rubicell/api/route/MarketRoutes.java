@@ -106,14 +106,15 @@ public final class MarketRoutes {
   private Upload parseUpload(
       ApiRequest request, Input input, FleetStatus fleet, Optional<String> callerImportId) {
     int periodSeconds = settings.periodSeconds();
-    long firstSecond =
-        input == Input.SYSTEM_PRICES
-            ? settings.settlementStartSecond()
-            : fleet.timeMillis() / 1_000;
+    long currentPeriod = fleet.timeMillis() / 1_000 / periodSeconds;
+    long firstPeriod =
+        switch (input) {
+          case SYSTEM_PRICES -> settings.settlementStartSecond() / periodSeconds;
+          case BASELINES -> currentPeriod;
+          case BID_OFFER_PRICES -> Math.min(currentPeriod, fleet.firstUnconfirmedPeriod());
+        };
     List<String> regionIds = fleet.regions().stream().map(RegionStatus::regionId).toList();
-    var csv =
-        new MarketCsv(
-            request.getCaller().toString(), periodSeconds, firstSecond / periodSeconds, regionIds);
+    var csv = new MarketCsv(request.getCaller().toString(), periodSeconds, firstPeriod, regionIds);
     List<? extends DispatchEntry> entries =
         switch (input) {
           case SYSTEM_PRICES -> csv.parseSystemPrices("system prices", request.getBody());
@@ -129,7 +130,7 @@ public final class MarketRoutes {
     return new Upload(
         request,
         ImportIds.computeImportId(request, callerImportId, input.name()),
-        firstSecond / periodSeconds + (input == Input.SYSTEM_PRICES ? 0 : 1),
+        input == Input.SYSTEM_PRICES ? firstPeriod : currentPeriod + 1,
         entries.iterator(),
         new MarketImportReport(
             periodSeconds, regionIds, skippedUnits, MarketCsv.listWarnings(request.getBody())));

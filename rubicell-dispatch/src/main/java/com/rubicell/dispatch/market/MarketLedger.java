@@ -177,6 +177,14 @@ public final class MarketLedger {
     return getRegion(regionIndex).getFirstPricedPeriod();
   }
 
+  /** Returns the first period whose prices a restore may have lost, or {@link Long#MAX_VALUE}. */
+  public long findFirstUnconfirmedPeriod() {
+    return marketByRegion.values().stream()
+        .mapToLong(RegionMarket::getFirstUnconfirmedPeriod)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   public RulesetTimeline getTimeline() {
     return timeline;
   }

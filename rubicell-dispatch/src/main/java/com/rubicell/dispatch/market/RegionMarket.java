@@ -148,6 +148,11 @@ final class RegionMarket {
     return unconfirmedPeriods.contains(period);
   }
 
+  /** Returns {@link Long#MAX_VALUE} if no period has unconfirmed prices. */
+  long getFirstUnconfirmedPeriod() {
+    return unconfirmedPeriods.isEmpty() ? Long.MAX_VALUE : unconfirmedPeriods.first();
+  }
+
   void setBaseline(long period, List<Baseline.Segment> segments) {
     segmentCount += segments.size() - getBaseline(period).size();
     baselines.put(period, segments);

@@ -468,6 +468,7 @@ public final class QueryProcessor {
         timeMillis,
         state.getShardCount(),
         seals.getLastSealNumber(),
+        state.getMarket().findFirstUnconfirmedPeriod(),
         IntStream.range(0, state.getRegionCount())
             .mapToObj(i -> describeRegion(i, capacitySource.apply(i), timeMillis))
             .toList());

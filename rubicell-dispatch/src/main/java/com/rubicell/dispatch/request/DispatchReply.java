@@ -157,9 +157,19 @@ public sealed interface DispatchReply
   record ScheduledSpan(
       long instructionIndex, Span span, ProfilePoints level, long missingWattHours) {}
 
-  /** The fleet at journal time {@code timeMillis}, with {@code regions} by region index. */
+  /**
+   * The fleet at journal time {@code timeMillis}, with {@code regions} by region index.
+   *
+   * @param firstUnconfirmedPeriod the first period whose prices a restore may have lost, or {@link
+   *     Long#MAX_VALUE}
+   */
   record FleetStatus(
-      long index, long timeMillis, int shardCount, long lastSealNumber, List<RegionStatus> regions)
+      long index,
+      long timeMillis,
+      int shardCount,
+      long lastSealNumber,
+      @Since(7) long firstUnconfirmedPeriod,
+      List<RegionStatus> regions)
       implements DispatchReply {}
 
   /**

@@ -237,6 +237,23 @@ class MeasurementRevisionTest {
         () -> assertEquals(5000, baselineWatts));
   }
 
+  /**
+   * The clock of battery 1 is 12 s slow, so the leader counts it as 0 W. Battery 2 has lost its
+   * readings of the measured seconds.
+   */
+  @Test
+  void countsAHomeWithASlowClockBesideLostReadings() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(1000);
+    appendLateReadings(1, 1000);
+    instructRegion(2000, 3000, 1000, 1000, 1000);
+    long netPence = settleUntilStable().netPence();
+
+    KnownIssue.expectFailure(
+        "gateways measure no own use from readings that are 5 s late",
+        () -> assertEquals(0, netPence));
+  }
+
   /** Battery 2 goes from 1 kW to 3 kW, and never sends its readings of the measured seconds. */
   @Test
   void paysNothingForWithheldReadingsOfTheMeasuredSeconds() throws IOException {

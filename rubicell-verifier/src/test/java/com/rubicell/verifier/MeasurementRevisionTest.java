@@ -100,6 +100,26 @@ class MeasurementRevisionTest {
     }
   }
 
+  /** The invoice relies on this. The leader seals twice here before any settler has revised. */
+  @Test
+  void hasTheRevisedBaselineTwoSealsAfterACorrection() throws IOException {
+    startJournals(5);
+    appendTimelyReadings(2000, 0, 0);
+    instructRegion(2000, 5000, 4000, 0, 0);
+    settleUntilStable();
+    var row = new Row("battery-0", START_SECOND, START_SECOND + 1800, 2_000_000, 0);
+    journals.appendMeterCorrection(PERIOD, "c1", List.of(row));
+
+    journals.sealPeriods(journals.getNextOpenPeriod());
+    settleNextPeriod();
+    long baselineWatts = getBaselineWatts(getInstructedStatement());
+
+    assertEquals(4000, getBaselineWatts(settleUntilStable()));
+    KnownIssue.expectFailure(
+        "seals do not wait for the settlers' revision of a baseline",
+        () -> assertEquals(4000, baselineWatts));
+  }
+
   /** The leader assumed the true 1 kW for battery 1, whose late readings are faulty. */
   @Test
   void addsNoCorrectionOfReadingsThatTheLeaderNeverMeasured() throws IOException {

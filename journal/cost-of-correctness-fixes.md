@@ -96,3 +96,26 @@ The same comparison with all later fixes follows. No run had a violation or a re
 | Delivery p99, ms | 320, 3,801, 513 | 575, 774, 287 |
 | Server cores | 6.36, 9.55, 6.28 | 6.54, 7.45, 5.54 |
 | Time that virtual CPUs waited, s | 19, 736, 70 | 12, 1,407, 2 |
+
+The later fixes of offers, own use, lost gateways and the quarantine, with seeds 7201 to 7203. No run had a violation or a refusal. The host withheld CPU from four of the six runs,
+so the figures follow the last row and not the build. The two quiet runs have different seeds.
+
+| Measure | `83446041` | `4ba5d250` |
+|---|---|---|
+| Acknowledgement p50, ms | 266, 21.6, 9.3 | 305, 8.7, 21.0 |
+| Acknowledgement p99, ms | 929, 172, 94 | 724, 63, 150 |
+| Acknowledgement maximum, ms | 956, 213, 128 | 782, 133, 226 |
+| Delivery p99, ms | 4,809, 544, 276 | 10,379, 312, 517 |
+| Server cores | 8.42, 6.88, 6.04 | 8.80, 6.28, 7.17 |
+| Time that virtual CPUs waited, s | 3,513, 2,084, 2 | 3,435, 59, 288 |
+
+`stress` has no homes, bookings or faults, so it shows none of these costs, each from one run or from the code:
+
+| Fix | Cost |
+|---|---|
+| Own use before availability | A battery is first offered 2 s after it connects, or 7 to 8 s with a coarse meter or without readings |
+| [Unequal homes](unequal-homes.md) | For 6,000 homes, a projection's snapshot takes 0.26 ms instead of 0.02, and sold-out declarations 2.1 s instead of 0.5 |
+| A lost gateway is no capacity | In the simulated loss of a site, the leader is 43% busy instead of 32% |
+| [Revised baselines](revised-measurements.md) | Settlers read a measured period again, on a quarter of one thread. `invoice` waits for two seals after a correction |
+| [The quarantine](quarantined-readings.md) | One request a second from each gateway, and an estimated 100 MB when full |
+| Prices after a restore | `gb-balancing` refuses instructions until they are imported again |

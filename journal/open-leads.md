@@ -38,6 +38,9 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - An audit that always lags a shared witness may raise `witness`.
 - `restore` and `journal history` have no timeout for a hung directory mount.
 - No test covers the calls of `confirmSeal` in `Settler` or the resubscription in `ReplaySession`; their parts have tests.
+- Regions of 120 homes with meters of 10 Wh, instructed as soon as they were offered, got baselines of 29 to 96 kW for 72 kW. Noise was not separated from bias.
+- `invoice` does not await a baseline that late readings revise. With any approved correction, a lost manifest of a later month may fail it.
+- `rotate-key` may ignore `--first-seal` after a failed attempt. A repeated restore may refuse a former host's disk whose last entry the first one rehashed.
 
 ## Clients and certificates
 

@@ -168,8 +168,7 @@ class HomesTest {
             List.of("north-0", "north-1", "north-2")));
     for (int second = 0; second < 30; second++) {
       fixture.runForMillis(1_000);
-      // Until the next report, homes of up to 1,360 W may replace these three of 720 W in all.
-      int toleranceWatts = second == 2 ? 3 * 1_360 - 720 : second < 8 ? 2_000 : 1_000;
+      int toleranceWatts = second < 8 ? 2_000 : 1_000;
       assertEquals(10_000, sumOutputWatts(), toleranceWatts, "second " + second);
     }
   }

@@ -44,7 +44,9 @@ final class RevisedBaselineTest {
       // The first measured second can precede the first reading, so the mean can be below 1 kW.
       SettlingCluster.waitForValue(
           "a revision with the corrected baseline",
-          () -> Optional.of(getMeasurement(fixture, period)).filter(item -> item.powerW() >= 500));
+          () ->
+              Optional.of(getMeasurement(fixture, period))
+                  .filter(item -> item.powerW() >= 500 && item.powerW() <= 1000));
       long firstPeriod = measurement.startS() / SettlingCluster.PERIOD_SECONDS - 1;
       String output =
           fixture

@@ -15,6 +15,7 @@ Models that tested the system read these in the code, or saw them once. Confirme
 - A device that never subscribes, and whose readings are 3 s old, postpones its subscription timeout without a limit.
 - In simulation seed 701657 at `b66352c7`, a hub looked its batteries up just before their enrolment, and none was attached 10 s later. Seed 703339 at `1de5a231` is a race of the harness: a random instruction displaces the probe.
 - `GET /v1/telemetry?regions=R` answers 404 until the first sample after the import that created the region.
+- The history checker may report two right journals: `P1_WRONG_SPAN` for a re-split with a level but no setpoints after its span, and `DL9_LEVEL_CHANGED` for one that ends early at 8 points.
 
 ## Power and energy
 

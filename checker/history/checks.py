@@ -225,6 +225,7 @@ def check_readings(history: History, journal: Journal, report: Report) -> None:
         )
         reasons = {"exceeds_rating": not is_within_rating, "after_retirement": period >= registration.retired_period}
         reasons["in_future"] = reading.second > (reading.first_sent_at or math.inf) + 15 * 3600
+        reasons["before_enrolment"] = reading.second < min(registration.enrolled_from_s, registration.time_ms // 1000)
         is_valid = reading.is_valid and not any(reasons.values())
         if reading.refusal_reason:
             require(reasons.get(reading.refusal_reason), "MT5_WRONG_REASON", reading, registration.ratings)

@@ -26,7 +26,6 @@ Models that tested the system read these in the code, or saw them once. Confirme
 
 ## Readings
 
-- Two hubs filled the quarantine in 35 s, and blocked a third. With 117,500 ids in it, a release took minutes. A battery that is imported without `--enrolled-from` loses its quarantined readings without a warning.
 - libmosquitto's `mosquitto_loop_forever` returned when a DISCONNECT for withheld messages was due, and the hub did not reconnect. Seen once.
 - A libmosquitto hub without Request Problem Information whose window is full of invalid messages may get no later one through.
 - A Paho hub that keeps withheld messages until its packet ids wrap gets `MQTT_ERR_QUEUE_SIZE` for those ids.

@@ -28,6 +28,7 @@ from .journal import (
 )
 from .records import CLOSE_GRACE_S, DELIVERY_WINDOW_S, PERIOD_S, History, Submission
 from .report import Report
+from .spans import compute_spans
 
 
 def compute_request_digest(submission: Submission) -> str:
@@ -309,10 +310,14 @@ def check_rulesets(history: History, journal: Journal, report: Report) -> None:
         report.counts[f"ruleset_status_{attempt.status}"] += 1
         if 400 <= attempt.status < 500:
             has_booking = any(
-                entry.time_ms <= 1000 * attempt.completed_at
-                and entry.start_ms > max(entry.time_ms, 1000 * attempt.sent_at)
-                and entry.get_end_ms() > 1000 * period * PERIOD_S
-                for entry in journal.instructions
+                journal.times_ms[index - 1] <= 1000 * attempt.completed_at
+                and max(journal.times_ms[index - 1], 1000 * attempt.sent_at) < span.start_ms < span.end_ms
+                and span.end_ms > 1000 * period * PERIOD_S
+                for versions in compute_spans(journal).versions.values()
+                for position, (index, span) in enumerate(versions)
+                # A deferred start counts only while it is in force.
+                if position in (0, len(versions) - 1)
+                or journal.times_ms[versions[position + 1][0] - 1] >= 1000 * attempt.sent_at
             )
             has_begun = attempt.completed_at >= period * PERIOD_S
             report.require_condition(has_booking or has_begun, "P4_RULESET_WRONGLY_REFUSED", period, attempt)
